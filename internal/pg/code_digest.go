@@ -18,8 +18,9 @@ const ApplicationObjectsSQL = `WITH
 				UNION ALL SELECT xmin, tgqual FROM pg_trigger WHERE NOT starts_with(tgname, 'cellshift_')) AS expressions (version, tree)
 			WHERE EXISTS (SELECT FROM cached_sequences) AND tree::text ~ ':funcid (1575|2559) '),
 		-- The functions that a statement can call without naming them.
-		implicit_calls AS (SELECT pg_depend.xmin, proname FROM routines JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = routines.oid
-			WHERE EXISTS (SELECT FROM cached_sequences) AND classid = ANY ('{pg_trigger, pg_rewrite, pg_policy, pg_attrdef, pg_constraint, pg_type, pg_operator, pg_cast, pg_class}'::regclass[])) `
+		implicit_calls AS (SELECT pg_depend.xmin, proname, prorettype = 'trigger'::regtype OR classid = 'pg_attrdef'::regclass AS needs_write
+			FROM routines JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = routines.oid
+			WHERE classid = ANY ('{pg_trigger, pg_rewrite, pg_policy, pg_attrdef, pg_constraint, pg_type, pg_operator, pg_cast, pg_class}'::regclass[])) `
 
 // FormatCodeDigestSQL returns a query for a value that changes with those objects, and one that changes with the
 // installation of the fence, and with the rows of pg_db_role_setting for which roleCondition holds.

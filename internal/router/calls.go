@@ -7,28 +7,35 @@ import (
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 )
 
-// findCallEffects returns those of the cell's functions that a statement names.
+// findCallEffects returns those of a statement, of the functions that it names, and of the cell's views, policies and triggers.
 func findCallEffects(group *pool.Group, info *sqlscan.Statement, sql string, hasBackslashEscapes bool) pool.CallEffects {
 	effects := pool.CallEffects{ResetSettings: info.ResetSettings, ChangesProcess: info.Flags.Has(sqlscan.FlagChangesProcess)}
-	byFunction := group.Catalog.GetCallEffects()
-	if len(byFunction) == 0 || !info.Kind.AccessesData() {
+	if !info.Kind.AccessesData() {
 		return effects
 	}
-	for _, function := range sqlscan.ListCalledFunctions(sql, hasBackslashEscapes) {
-		if called, hasEffects := byFunction[function]; hasEffects {
-			effects = effects.Merge(called)
+	mayWrite := info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagWrites)
+	if byFunction := group.Catalog.GetCallEffects(); len(byFunction) > 0 {
+		for _, function := range sqlscan.ListCalledFunctions(sql, hasBackslashEscapes) {
+			mayWrite = mayWrite || group.Catalog.HasFunction(function)
+			if called, hasEffects := byFunction[function]; hasEffects {
+				effects = effects.Merge(called)
+			}
 		}
 	}
-	return effects
+	return effects.Merge(group.Catalog.GetImplicitEffects(mayWrite))
 }
 
 // admitCalls records the effects of a statement's calls, or fails it. arguments are those of Bind, or nil.
 func (tr *translator) admitCalls(info *sqlscan.Statement, sql string, arguments []byte) error {
-	tr.guard.recordReplayRisks(info, sql)
+	sql = tr.settings.maskText(sql)
 	effects := findCallEffects(tr.group, info, sql, tr.settings.parameters.HasBackslashEscapes)
 	if effects.AssignsTenant {
 		return tr.failStatement(addHint(newError(pgerrcode.FeatureNotSupported, "the statement calls a function that assigns %s, which the router cannot follow", sqlscan.TenantSetting),
 			"Name the tenant with SET, or with set_config in the statement itself."))
+	}
+	tr.transaction.effects |= effects.Flags
+	if tr.standby != nil && (effects.Flags | info.Flags).Has(sqlscan.FlagTakesAdvisoryLock) {
+		return tr.refuseStandbyLock()
 	}
 	if effects.ReadsSequenceState || info.Flags.Has(sqlscan.FlagReadsSequenceState) {
 		if err := tr.state.admitSequenceRead(); err != nil {

@@ -5,14 +5,33 @@ import (
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
-// needsCommitGuard reports whether info commits a transaction that can have taken locks in an earlier round.
-func (g readGuard) needsCommitGuard(info *sqlscan.Statement) bool {
-	t := &g.transaction
-	return info.Kind == sqlscan.KindCommit && t.tenant != nil && t.isExplicit && t.isStarted && !t.isFailed && g.standby == nil
+// findCommitGuard returns the template of the guard that must precede info, or "" unless that ends a transaction with effects that no trigger
+// has checked. isGuarded means that the transaction has had a guard in this round.
+func (g readGuard) findCommitGuard(info *sqlscan.Statement, isGuarded bool) string {
+	switch t := &g.transaction; {
+	case info.Kind != sqlscan.KindCommit || t.tenant == nil || t.isFailed || g.standby != nil:
+		return ""
+	case info.Flags.Has(sqlscan.FlagPreparesTransaction):
+		// Only this cell can end the prepared transaction, so a cutover must wait for it.
+		return writerGuardSQL
+	case isGuarded || !t.isExplicit || !t.isStarted:
+		return ""
+	case t.effects.Has(sqlscan.FlagNotifies):
+		return "SELECT cellshift.check_owner(@key)"
+	default:
+		return commitGuardSQL
+	}
 }
 
-func (g readGuard) sendCommitGuard() {
-	g.sendGuardStatement(guardForm{kind: g.findAdmission().Kind, isCommit: true}, 0, originCommitGuard)
+// sendCommitGuard queues the guard of findCommitGuard, if there is one.
+func (g readGuard) sendCommitGuard(info *sqlscan.Statement) {
+	switch template := g.findCommitGuard(info, g.round.isGuarded); template {
+	case "":
+	case commitGuardSQL:
+		g.sendGuardStatement(guardForm{kind: g.findAdmission().Kind, isCommit: true}, 0, originCommitGuard)
+	default:
+		g.sendGuardStatement(guardForm{sql: template}, 0, originCommitGuard)
+	}
 }
 
 // endFailedCommit rolls back a transaction whose commit guard has failed, since a COMMIT that fails ends its transaction.

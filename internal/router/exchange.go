@@ -41,6 +41,8 @@ type exchange struct {
 
 	// avoidsSessionTenant means that no transaction may find a tenant assigned for its backend's session. It is never cleared.
 	avoidsSessionTenant bool
+	// avoidsStandbys means that a transaction has failed because it needed the primary. It is never cleared.
+	avoidsStandbys bool
 
 	attachment
 	// A retry restores transaction, begins a new round, and keeps wait.
@@ -68,6 +70,8 @@ type attachment struct {
 	standby *pool.Server
 	// isPinned means that backend holds session state, and stays attached. Only stateKeeper.setPinned assigns it.
 	isPinned bool
+	// pinningTenants are those whose transactions have created the state of a pinned session. It is nil for any other.
+	pinningTenants []pinningTenant
 	// isSynchronized means that the backend has been sent nothing since its last ReadyForQuery.
 	isSynchronized bool
 
@@ -83,6 +87,8 @@ type round struct {
 	isFirst bool
 	// mayCommit means that a message which can commit data has been translated.
 	mayCommit bool
+	// hasTransactionEnd means that a statement which ends a transaction has been translated.
+	hasTransactionEnd bool
 	// hasCommitted means that a part of the request has committed, or can have without a response saying so.
 	hasCommitted bool
 	// hasCompletedStatement means that one of the client's statements has returned its tag.
@@ -234,6 +240,7 @@ func (e *exchange) failStatement(failure *pgconn.PgError) error {
 func (e *exchange) recordFailure(failure *pgconn.PgError) {
 	e.round.failure, e.round.isReplayable = failure, false
 	e.transaction.isSkipping, e.transaction.isAborted, e.transaction.isStarted = true, true, true
+	e.transaction.isPendingTenantVoid = true
 	e.transaction.guard.recordRollback()
 }
 

@@ -109,7 +109,7 @@ func (tr *translator) translateBind(message wire.Message) error {
 	if len(portal) == 0 {
 		tr.portals.unnamed = nil
 	}
-	if err := tr.tenants.resolveTenant(bound.info, bound.SQL, arguments, false); err != nil {
+	if err := tr.tenants.resolveTenant(bound.info, bound.SQL, boundParameters{bound.ParameterTypes, arguments}, false); err != nil {
 		return err
 	}
 	// Bind takes the statement's snapshot, so the guard must precede it.
@@ -212,6 +212,11 @@ func (tr *translator) translateExecute(message wire.Message) error {
 		}
 	}
 	tr.restoreStartupSettings(info, executed.SQL)
+	if isDiscardAll(info) {
+		// The reset has committed, so a later error of the pipeline must not undo the restoration.
+		tr.sendSync()
+		return tr.receiveResponses()
+	}
 	return nil
 }
 

@@ -15,6 +15,6 @@ func (t *transaction) findFreezeGuard(info *sqlscan.Statement) string {
 	case isLockingRead:
 		return "SELECT cellshift.admit_locking_read(@key)"
 	default:
-		return "SELECT cellshift.admit_copy(@key)"
+		return writerGuardSQL
 	}
 }

@@ -56,10 +56,10 @@ func (g readGuard) guardStatement(info *sqlscan.Statement, sql string, isIrrever
 		}
 		g.sendSessionGuard()
 	case isIrreversible:
-		g.sendReplayProbe(info)
+		g.sendReplayProbe()
 		g.sendGuard(g.selectGuard(), false)
 	case !g.round.isGuarded && !g.trySendBoundGuard(info, sql):
-		g.sendReplayProbe(info)
+		g.sendReplayProbe()
 		g.sendGuard(g.selectGuard(), !g.round.mayCommit)
 	}
 	if guard := g.transaction.findFreezeGuard(info); guard != "" {
@@ -131,8 +131,7 @@ func (g readGuard) trySendBoundGuard(info *sqlscan.Statement, sql string) bool {
 		return false
 	}
 	form := guardForm{kind: t.guard.admission.Kind, isBound: true, assignsTenant: t.guard.sessionTenant != key || t.assignsTenantSetting || g.mayResetSettings()}
-	if form.assignsTenant && (g.avoidsSessionTenant || !g.settings.hasScannableEncoding()) {
-		// Under such an encoding, a script has unguarded statements, which would see the tenant of an earlier transaction.
+	if form.assignsTenant && g.avoidsSessionTenant {
 		return false
 	}
 	// A write that a view or policy hides in a query waits for a freeze in the cell, as on a direct connection.

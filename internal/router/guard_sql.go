@@ -13,8 +13,11 @@ import (
 // In a guard's text, @key is the tenant's key, @epoch the least epoch that the cell must have, and @max_wait the longest wait
 // for a freeze in milliseconds. journal/router-read-guard.md has the cost of each part.
 const (
-	admitSQL  = "cellshift.admit_tenant(@key, @max_wait, @epoch)"
-	commitSQL = "cellshift.check_commit(@key)"
+	admitSQL       = "cellshift.admit_tenant(@key, @max_wait, @epoch)"
+	commitSQL      = "cellshift.check_commit(@key)"
+	commitGuardSQL = "SELECT " + commitSQL
+	// writerGuardSQL makes a freeze wait for the transaction as for one that has written.
+	writerGuardSQL = "SELECT cellshift.admit_copy(@key)"
 	// encodedKeySQL is independent of the client's encoding. ASCII keys avoid its cost.
 	encodedKeySQL = "pg_catalog.convert_from($1, 'UTF8')"
 

@@ -50,9 +50,13 @@ func TestUnpredictedStateReachesNoOtherClient(t *testing.T) {
 	f.executeSQL(f.admins[0], `CREATE FUNCTION assign(text, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name';
 		CREATE FUNCTION take_lock(bigint) RETURNS void LANGUAGE internal AS 'pg_advisory_lock_int8'`)
 	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
-	f.executeSQL(conn, "SELECT assign('shop.customer', '1', false), assign('work_mem', '9MB', false), take_lock(1)")
-	require.Equal(t, "4MB0", f.queryText(other, `SELECT concat(current_setting('shop.customer', true), current_setting('work_mem'), count(*))
-		FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory'`))
+	f.executeSQL(conn, "SELECT assign('shop.customer', '1', false), assign('work_mem', '9MB', false)")
+	require.Equal(t, "4MB", f.queryText(other, "SELECT concat(current_setting('shop.customer', true), current_setting('work_mem'))"))
+	f.executeSQL(conn, "SELECT take_lock(1)")
+	locked := f.startSQL(other, "SELECT pg_advisory_xact_lock(1)")
+	f.requireWaiting(locked)
+	require.Equal(t, "t", f.queryText(conn, "SELECT pg_advisory_unlock(1)"))
+	require.NoError(t, <-locked)
 }
 
 func TestSettingsWithComputedNamesFollowTheirClient(t *testing.T) {

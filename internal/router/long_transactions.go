@@ -105,7 +105,7 @@ type transactionTiming struct {
 // the mover asks for that. Otherwise it adds the statement to the transaction's timing.
 func (a *attacher) holdLongTransaction(info *sqlscan.Statement, sql string) error {
 	t := &a.transaction
-	if t.tenant == nil || t.isReadOnly || !info.Kind.AccessesData() {
+	if t.tenant == nil || t.isReadOnly || !info.Kind.AccessesData() || info.Flags.Has(sqlscan.FlagEndsPrepared) {
 		return nil
 	}
 	t.timing.hasWrite = t.timing.hasWrite || info.Kind != sqlscan.KindSelect

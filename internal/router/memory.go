@@ -120,7 +120,7 @@ func (tr *translator) reserveScanMemory(sql string) error {
 	if strings.Count(sql, ";")*statementOverhead <= copyCount*maxUnreservedSize {
 		return nil
 	}
-	count := sqlscan.CountStatements(sql, tr.settings.parameters.HasBackslashEscapes)
+	count := sqlscan.CountStatements(tr.settings.maskText(sql), tr.settings.parameters.HasBackslashEscapes)
 	if limit := int(tr.router.memory.shareSize / statementOverhead); count > limit {
 		return tr.failStatement(addHint(newError(pgerrcode.ProgramLimitExceeded, "the query string has %d statements, and the router's limit is %d", count, limit),
 			"Split it, or raise --max-buffered-bytes."))

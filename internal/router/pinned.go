@@ -1,15 +1,19 @@
 package router
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
-// routeCheckInterval is how soon an idle pinned session notices that its tenant has moved.
+// routeCheckInterval is how soon a pinned session notices that its tenant has moved.
 const routeCheckInterval = 50 * time.Millisecond
 
 // waitWhilePinned waits for the client's next message, while a second goroutine serves the backend.
@@ -66,14 +70,49 @@ func (k *stateKeeper) relayNotification() error {
 	return k.checkPinnedRoute()
 }
 
-// checkPinnedRoute ends a pinned session whose tenant has moved. An open transaction is left to the guard.
-func (k *stateKeeper) checkPinnedRoute() error {
-	t := &k.transaction
-	hasLeft := func(tenant *routes.Tenant) bool {
-		return tenant != nil && tenant.GetRoute().Cell != k.group.Address.Name
+// pinningTenant is a tenant with the epoch of its route when it created session state. A move and its revert restore the cell, but not the epoch.
+type pinningTenant struct {
+	tenant *routes.Tenant
+	epoch  domain.Epoch
+}
+
+func (e *exchange) addPinningTenant() {
+	tenant := e.transaction.tenant
+	if tenant != nil && !slices.ContainsFunc(e.pinningTenants, func(known pinningTenant) bool { return known.tenant == tenant }) {
+		e.pinningTenants = append(e.pinningTenants, pinningTenant{tenant, tenant.GetRoute().Epoch})
 	}
-	if t.isExplicit || t.isStarted || !hasLeft(t.tenant) && !slices.ContainsFunc(k.pinningTenants, hasLeft) {
-		return nil
+}
+
+func hasMovedTenant(tenants []pinningTenant, cell domain.CellName) bool {
+	return slices.ContainsFunc(tenants, func(pinning pinningTenant) bool {
+		route := pinning.tenant.GetRoute()
+		return route.Cell != cell || route.Epoch != pinning.epoch
+	})
+}
+
+// checkPinnedRoute ends a pinned session whose tenant has moved.
+func (e *exchange) checkPinnedRoute() error {
+	tenant, cell := e.transaction.tenant, e.group.Address.Name
+	if tenant != nil && tenant.GetRoute().Cell != cell || hasMovedTenant(e.pinningTenants, cell) {
+		return newPinnedCutoverError()
 	}
-	return newPinnedCutoverError()
+	return nil
+}
+
+// watchPinnedRequest cancels the running request when the session's locks have stopped excluding the tenant's other clients.
+func (e *exchange) watchPinnedRequest() (stopWatching func()) {
+	ctx, cancel := context.WithCancel(e.router.ctx)
+	tenants, cell := e.pinningTenants, e.group.Address.Name
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for pg.Sleep(ctx, routeCheckInterval) == nil {
+			if hasMovedTenant(tenants, cell) {
+				e.cancel.cancelRequest(e.router.ctx)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watcher.Wait()
+	}
 }

@@ -49,7 +49,7 @@ func (tr *translator) sendQuery(message wire.Message) error {
 			return err
 		}
 	}
-	if err := tr.tenants.resolveTenant(info, sql, nil, false); err != nil {
+	if err := tr.tenants.resolveTenant(info, sql, boundParameters{}, false); err != nil {
 		return err
 	}
 	if err := tr.forwardQuery(message, info, sql); err != nil {

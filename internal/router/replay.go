@@ -28,7 +28,7 @@ var (
 )
 
 // history records the open transaction of a moving tenant. If the tenant leaves, the old cell rolls the
-// transaction back, and it can continue on the new owner if its requests give the same results there, and write on neither cell.
+// transaction back, and it can continue on the new owner if its requests give the same results there, and write and lock on neither cell.
 type history struct {
 	start    transaction
 	requests []recordedRequest
@@ -41,10 +41,6 @@ type history struct {
 	// changesIDs means that such a move was a remap. An ID that the client has read can then name another tenant's row.
 	changesIDs bool
 
-	// earlierRisks are those of requests, and risks also those of the current request.
-	earlierRisks, risks replayRisks
-	// hasProbedWrite means that a request which can write has had a probe.
-	hasProbedWrite bool
 	// hasWritten means that the tag of a statement has reported a write.
 	hasWritten bool
 
@@ -98,14 +94,16 @@ func (s *session) finishRecording() {
 	h.size += len(s.request.frames)
 	h.duration += time.Since(h.requestStart)
 	h.observeRoute(t.tenant)
-	if !t.isExplicit || t.isStarted && !h.isMoving || !s.round.isComplete || s.round.hasCommitted || s.isPinned || t.effects.Has(unrepeatableEffects) ||
+	// A replay could reach a COMMIT that an error has skipped. After an error, the rest of a request need not even be translated.
+	mayEndTransaction := s.round.hasTransactionEnd || s.round.mayCommit || s.round.failure != nil
+	if !t.isExplicit || t.isStarted && !h.isMoving || !s.round.isComplete || mayEndTransaction || s.isPinned || t.effects.Has(unrepeatableEffects|sqlscan.FlagNotifies) ||
 		h.hasWritten || h.changesIDs || h.size > maxHistorySize || h.duration > maxHistoryDuration {
 		s.history = nil
 		return
 	}
 	recorded := recordedRequest{request: s.request, changes: slices.Clone(s.undoLog), results: h.results.Sum64()}
 	recorded.frames = slices.Clone(recorded.frames)
-	h.requests, h.hasStarted, h.earlierRisks = append(h.requests, recorded), t.isStarted, h.risks
+	h.requests, h.hasStarted = append(h.requests, recorded), t.isStarted
 }
 
 // recordOutput hashes the results in output. Descriptions are left out, because they hold the OIDs of one cell's tables.

@@ -64,12 +64,12 @@ func TestTransactionThatHasOnlyReadContinuesOnTheNewOwner(t *testing.T) {
 			f.beginKnownMove()
 			conn := f.connectClient("app")
 			f.executeSQL(conn, "BEGIN ISOLATION LEVEL "+isolation, "SELECT set_config('cellshift.tenant', '1', true), set_config('shop.user', '7', true)", "SAVEPOINT a")
-			_, err := conn.Exec(f.ctx, counterSQL+" AND $1 FOR UPDATE", true)
+			_, err := conn.Exec(f.ctx, counterSQL+" AND $1", true)
 			require.NoError(t, err)
 			f.runCutover()
 			f.executeSQL(conn, "UPDATE item SET n = current_setting('shop.user')::int WHERE org_id = '1'", "RELEASE a")
 			var counter int
-			require.NoError(t, conn.QueryRow(f.ctx, counterSQL+" AND $1 FOR UPDATE", true).Scan(&counter))
+			require.NoError(t, conn.QueryRow(f.ctx, counterSQL+" AND $1", true).Scan(&counter))
 			require.Equal(t, 7, counter)
 			f.executeSQL(conn, "COMMIT")
 			require.Equal(t, "7", f.queryText(f.admins[1], counterSQL))
@@ -203,7 +203,7 @@ func TestTransactionWithAnAdvisoryLockIsNotContinued(t *testing.T) {
 			f.beginKnownMove()
 			locking, reading := f.connectClient("app@1"), f.connectClient("app@1")
 			f.executeSQL(locking, "BEGIN", "SELECT pg_advisory_xact_lock(1)")
-			f.executeSQL(reading, "BEGIN", counterSQL+" FOR UPDATE")
+			f.executeSQL(reading, "BEGIN", counterSQL)
 			f.runCutover()
 			f.executeSQL(f.connectClient("app@1"), "SELECT pg_advisory_xact_lock(1)")
 			f.requireCode(pgerrcode.SerializationFailure, f.trySQL(locking, sql))
@@ -228,7 +228,7 @@ func TestValueThatLastsForTheTransactionMustNotChange(t *testing.T) {
 	}
 }
 
-func TestTransactionIsJudgedByItsStatementsIfTheAttemptIsUnannounced(t *testing.T) {
+func TestTransactionIsProbedIfTheAttemptIsUnannounced(t *testing.T) {
 	const lockFunctionSQL = "CREATE FUNCTION take_lock() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_xact_lock(1)'"
 	const lockViewSQL = "CREATE VIEW locking AS SELECT pg_advisory_xact_lock(1)::text"
 	const updateFunctionSQL = "CREATE FUNCTION update_changed() RETURNS int LANGUAGE sql AS 'UPDATE item SET n = 5 WHERE n = 1 RETURNING n'"
@@ -238,7 +238,11 @@ func TestTransactionIsJudgedByItsStatementsIfTheAttemptIsUnannounced(t *testing.
 	}{
 		"changed read":         {"", counterSQL, incrementSQL, false},
 		"conditional write":    {"CREATE TABLE log (n int)", "WITH logged AS (INSERT INTO log SELECT n FROM item WHERE org_id = '1' AND n = 0) SELECT 1", incrementSQL, false},
-		"equal read":           {"", "SELECT FROM item WHERE org_id = '1' FOR UPDATE", counterSQL, true},
+		"equal read":           {"", "SELECT FROM item WHERE org_id = '1'", counterSQL, true},
+		"row lock":             {"", "SELECT FROM item WHERE org_id = '1' FOR UPDATE", counterSQL, false},
+		"table lock":           {"", "LOCK org IN SHARE MODE", counterSQL, false},
+		"notification":         {"", "NOTIFY jobs", counterSQL, false},
+		"notifying view":       {"CREATE FUNCTION send() RETURNS int LANGUAGE plpgsql AS 'BEGIN NOTIFY jobs; RETURN 1; END'; CREATE VIEW sending AS SELECT send()", "TABLE sending", "COMMIT", false},
 		"unused lock function": {lockFunctionSQL, "SELECT 1", incrementSQL, true},
 		"advisory lock":        {"", "SELECT pg_advisory_xact_lock(1)", counterSQL, false},
 		"lock function":        {lockFunctionSQL, "SELECT take_lock()", counterSQL, false},

@@ -217,8 +217,12 @@ func (r responseReader) handleCompletion(source origin, tag []byte) {
 			r.round.hasCommitted, r.round.isReplayable = true, false
 			r.recordCommit()
 		case "ROLLBACK\x00":
-			r.transaction.isAborted, r.transaction.isFailed = true, false
-		case "DEALLOCATE ALL\x00", "DISCARD ALL\x00":
+			// trackTenant has applied the rollback to pendingTenant, and later statements of the request can have changed that again.
+			r.transaction.isAborted, r.transaction.isFailed, r.transaction.isPendingTenantVoid = true, false, false
+		case "DISCARD ALL\x00":
+			r.recordCommit()
+			fallthrough
+		case "DEALLOCATE ALL\x00":
 			r.round.isReplayable = false
 			r.backend.ForgetAllPrepared()
 			r.statements.removeNamed()
@@ -259,7 +263,7 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 	case isRefusal && r.round.isReplayable && r.isWorthRetrying(refusal):
 		r.round.retry = retry{
 			reason: retryRefused, route: r.route, cell: r.group.Address.Name,
-			refusal: refusal, tenant: r.transaction.tenant, hasTenantLeft: r.transaction.hasTenantLeft(refusal),
+			refusal: refusal, tenant: r.transaction.tenant, hasTenantLeft: r.hasTenantLeft(refusal),
 		}
 		return nil
 	case isRefusal && r.round.hasCommitted:
@@ -267,9 +271,11 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 		failure = addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "the request was interrupted by a cutover, and an earlier part of it may have committed"),
 			"Check what has been applied before running it again.")
 		message = wire.AppendError(nil, failure)
+	case r.isPinned && !r.round.hasCommitted && r.checkPinnedRoute() != nil:
+		return newPinnedCutoverError()
 	case isRefusal:
-		r.round.hasTenantLeft = r.transaction.hasTenantLeft(refusal) || r.transaction.isOwnRefusal(refusal) && refusal.State == fence.StateStale
-		if r.isPinned && r.transaction.hasTenantLeft(refusal) {
+		r.round.hasTenantLeft = r.hasTenantLeft(refusal) || r.transaction.isOwnRefusal(refusal) && refusal.State == fence.StateStale
+		if r.isPinned && r.hasTenantLeft(refusal) {
 			return newPinnedCutoverError()
 		}
 		if !r.round.hasTenantLeft {
@@ -287,7 +293,7 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 		message = replacePosition(message, current.script.getOriginalPosition(int(failure.Position)))
 	}
 	r.transaction.isBeginFailed = r.transaction.isBeginFailed || current.source == originBegin
-	r.transaction.isCommitFailed = current.getOrigin() == originCommitGuard
+	r.transaction.isCommitFailed = current.getOrigin() == originCommitGuard && failure.Position == 0 // The server parses a whole script before it runs the guard.
 	r.recordFailure(failure)
 	r.client.Output = append(r.client.Output, message...)
 	return nil

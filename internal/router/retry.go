@@ -107,6 +107,18 @@ func (t *transaction) isOwnRefusal(refusal fence.Refusal) bool {
 	return t.tenant != nil && refusal.Tenant == t.tenant.Key
 }
 
-func (t *transaction) hasTenantLeft(refusal fence.Refusal) bool {
-	return t.isOwnRefusal(refusal) && (refusal.State == fence.StateSealed || refusal.State == fence.StateForeign)
+// hasTenantLeft reports whether refusal, of the attached backend, shows that another cell has taken the transaction's tenant.
+func (e *exchange) hasTenantLeft(refusal fence.Refusal) bool {
+	if !e.transaction.isOwnRefusal(refusal) {
+		return false
+	}
+	if refusal.State != fence.StateImporting {
+		return refusal.State == fence.StateSealed || refusal.State == fence.StateForeign
+	}
+	// A previous owner imports at a later epoch than it owned. A target that awaits its activation does not.
+	if e.isPinned || e.route == nil {
+		route := e.transaction.tenant.GetRoute()
+		return route.Cell != e.group.Address.Name || refusal.Epoch > route.Epoch
+	}
+	return refusal.Epoch > e.route.Epoch
 }

@@ -39,7 +39,7 @@ func (tr *translator) sendScript(sql string, statements []sqlscan.Statement) err
 		return err
 	}
 	if t := &tr.transaction; t.isExplicit && !t.isFailed {
-		tr.guard.sendReplayProbe(nil)
+		tr.guard.sendReplayProbe()
 	}
 	edited := &tr.script
 	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}
@@ -54,20 +54,20 @@ func (tr *translator) sendScript(sql string, statements []sqlscan.Statement) err
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, tr.guard.formatGuard(statements, canReplay)})
 			edited.results = append(edited.results, originGuard)
 		}
-		if guard := tr.transaction.findFreezeGuard(info); guard != "" && tr.settings.hasScannableEncoding() {
+		if guard := tr.transaction.findFreezeGuard(info); guard != "" {
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, tr.guard.formatInlineGuard(guard, 0)})
 			edited.results = append(edited.results, originGuard)
 		}
-		if needsGuard && tr.guard.needsCommitGuard(info) {
-			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, tr.guard.formatInlineGuard("SELECT "+commitSQL, 0)})
+		if guard := tr.guard.findCommitGuard(info, !needsGuard); guard != "" {
+			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, tr.guard.formatInlineGuard(guard, 0)})
 			edited.results = append(edited.results, originCommitGuard)
 		}
 		if info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback {
-			needsGuard, canReplay = tr.transaction.tenant != nil && tr.settings.hasScannableEncoding(), false
+			needsGuard, canReplay = tr.transaction.tenant != nil, false
 		}
 		if info.Kind == sqlscan.KindSetup {
 			// RESET ALL and ROLLBACK TO undo the guard's settings.
-			needsGuard = needsGuard || tr.transaction.tenant != nil && tr.settings.hasScannableEncoding()
+			needsGuard = needsGuard || tr.transaction.tenant != nil
 		}
 		tr.recordProgress(info, sql[info.Start:info.End])
 		edited.results = append(edited.results, originClient)
@@ -98,7 +98,7 @@ func (tr *translator) admitScript(sql string, statements []sqlscan.Statement) er
 		var err error
 		switch {
 		case info.Kind != sqlscan.KindSetTenant:
-			err = tr.tenants.resolveTenant(info, sql[info.Start:info.End], nil, !isPrelude)
+			err = tr.tenants.resolveTenant(info, sql[info.Start:info.End], boundParameters{}, !isPrelude)
 			if err == nil {
 				err = tr.checkStatement(info)
 			}
@@ -116,7 +116,7 @@ func (tr *translator) admitScript(sql string, statements []sqlscan.Statement) er
 		isPrelude = isPrelude && !accessesData && info.Kind != sqlscan.KindCommit && info.Kind != sqlscan.KindRollback && info.Kind != sqlscan.KindLock
 	}
 	// Only a script that is certainly one short transaction can count on being replayed.
-	if accessesData && (t.isExplicit && !t.isReadOnly || findLastControl(statements) != sqlscan.KindOther || hasCopyIn(statements)) {
+	if mayWrite(statements, t.isReadOnly) && (t.isExplicit || findLastControl(statements) != sqlscan.KindOther || hasCopyIn(statements)) {
 		if err := tr.attacher.holdDuringCutover(); err != nil {
 			return err
 		}
@@ -153,6 +153,21 @@ func findLastControl(statements []sqlscan.Statement) sqlscan.Kind {
 		}
 	}
 	return last
+}
+
+// mayWrite reports whether one of statements accesses data outside a READ ONLY transaction. isReadOnly holds before the first.
+func mayWrite(statements []sqlscan.Statement, isReadOnly bool) bool {
+	for index := range statements {
+		switch info := &statements[index]; {
+		case info.Kind.AccessesData() && !isReadOnly:
+			return true
+		case info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback:
+			isReadOnly = false
+		case info.Flags.Has(sqlscan.FlagReadOnly):
+			isReadOnly = true
+		}
+	}
+	return false
 }
 
 func hasCopyIn(statements []sqlscan.Statement) bool {

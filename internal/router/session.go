@@ -69,6 +69,9 @@ func (s *session) serveRequest(translate func() error) error {
 		s.transaction.adoptAdmission(s.backend)
 	}
 	s.cancel.startRequest()
+	if s.isPinned {
+		defer s.watchPinnedRequest()()
+	}
 	s.startRecording()
 	start := time.Since(processStart)
 	err := s.runWithRetries(translate)

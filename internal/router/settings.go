@@ -38,10 +38,9 @@ func (c *clientSettings) reportParameters(client *clientConn, current pool.Param
 	}
 }
 
-// hasScannableEncoding is false if a byte of a multibyte character can equal a backslash. The
-// scanner could then take a part of a literal for a statement, and the guard would be inserted there.
-func (c *clientSettings) hasScannableEncoding() bool {
-	return !slices.Contains([]string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB"}, c.parameters.Values["client_encoding"])
+// maskText returns sql in a form that the scanner can split under the client's encoding.
+func (c *clientSettings) maskText(sql string) string {
+	return sqlscan.MaskTrailingBytes(sql, c.parameters.Values["client_encoding"])
 }
 
 // newInternalStatement returns a statement without parameters that only the router binds.
@@ -58,7 +57,7 @@ func (c *clientSettings) formatStartupAssignment(group *pool.Group, info *sqlsca
 		return ""
 	}
 	if info.Kind.AccessesData() {
-		values := c.selectStartupValues(findCallEffects(group, info, sql, c.parameters.HasBackslashEscapes).ResetSettings, false)
+		values := c.selectStartupValues(findCallEffects(group, info, c.maskText(sql), c.parameters.HasBackslashEscapes).ResetSettings, false)
 		// An empty value that the client has assigned looks like a reset one.
 		maps.DeleteFunc(values, func(name, _ string) bool {
 			return c.current.Values[name] == "" || name == "role" && c.current.Values[name] == "none"
@@ -82,6 +81,10 @@ func (c *clientSettings) formatStartupAssignment(group *pool.Group, info *sqlsca
 func (c *clientSettings) selectStartupValues(resetNames []string, isDiscard bool) map[string]string {
 	if len(resetNames) == 0 {
 		return nil
+	}
+	if slices.Contains(resetNames, "session_authorization") {
+		// The server then resets the role too.
+		resetNames = append(slices.Clip(resetNames), "role")
 	}
 	values, isAll := maps.Clone(c.startup.Values), slices.Contains(resetNames, sqlscan.AllSettings)
 	maps.DeleteFunc(values, func(name, _ string) bool {

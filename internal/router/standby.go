@@ -22,7 +22,7 @@ const primaryFlags = sqlscan.FlagNeedsPrimary | sqlscan.FlagMayPin | sqlscan.Fla
 // selectStandby returns a standby for a read-only transaction or a single query, or nil for the primary.
 func (a *attacher) selectStandby(group *pool.Group, info *sqlscan.Statement) *pool.Server {
 	t := &a.transaction
-	if !a.settings.allowsStandbyReads || t.tenant == nil || a.wait.needsPrimary || !a.round.isReplayable ||
+	if !a.settings.allowsStandbyReads || a.avoidsStandbys || t.tenant == nil || a.wait.needsPrimary || !a.round.isReplayable ||
 		info == nil || info.Kind != sqlscan.KindSelect || (t.effects | info.Flags).Has(primaryFlags) {
 		return nil
 	}
@@ -57,4 +57,14 @@ func (e *exchange) confirmStandbyResults() error {
 		return nil
 	}
 	return addHint(newFatalError(pgerrcode.SerializationFailure, "the primary did not confirm the results of a standby"), "Reconnect and retry the transaction.")
+}
+
+// refuseStandbyLock keeps a statement that can take an advisory lock off a standby, whose locks exclude no session of the primary.
+func (e *exchange) refuseStandbyLock() error {
+	if e.round.isReplayable {
+		return e.scheduleRetry(retry{reason: retryOnPrimary})
+	}
+	e.avoidsStandbys = true
+	return e.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the statement can take an advisory lock, and its transaction runs on a standby"),
+		"Retry the transaction. This session now uses the primary."))
 }

@@ -1,13 +1,10 @@
 package router
 
 import (
-	"slices"
-
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
-	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -20,8 +17,6 @@ type stateKeeper struct {
 	*exchange
 	// poolClient has a lease on the last backend, until the client has recorded the state on it or cannot have left any.
 	poolClient pool.Client
-	// pinningTenants are those whose transactions have created the state of a pinned session. It is nil for any other.
-	pinningTenants []*routes.Tenant
 	// hasHiddenSettings means that the backend can have a setting whose name the router does not know. It implies isPinned between transactions.
 	hasHiddenSettings bool
 	// hasReadSequenceState means that one of the session's statements could call currval or lastval. It is never cleared.
@@ -53,8 +48,8 @@ func (k *stateKeeper) finishBackendRound() error {
 		if err := k.recordSessionState(t.effects, t.customSettings); err != nil {
 			return err
 		}
-		if k.isPinned && t.tenant != nil && t.effects.Has(sqlscan.FlagMayPin) && !slices.Contains(k.pinningTenants, t.tenant) {
-			k.pinningTenants = append(k.pinningTenants, t.tenant)
+		if k.isPinned && t.effects.Has(sqlscan.FlagMayPin|sqlscan.FlagTakesAdvisoryLock) {
+			k.addPinningTenant()
 		}
 	}
 	k.relayBackendReports()
@@ -107,6 +102,7 @@ func (k *stateKeeper) recordSessionState(effects sqlscan.Flags, customSettings [
 func (k *stateKeeper) setPinned(isPinned bool) {
 	if isPinned && !k.isPinned {
 		pinnedSessions.Inc()
+		k.addPinningTenant()
 	} else if !isPinned && k.isPinned {
 		pinnedSessions.Dec()
 		k.pinningTenants = nil

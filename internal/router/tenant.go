@@ -1,7 +1,6 @@
 package router
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -61,12 +60,12 @@ func (s *tenantSelector) setTenant(info *sqlscan.Statement) error {
 	return s.changeTenant(change)
 }
 
-// resolveTenant applies what a statement says about its tenant, and fails it if it needs one. arguments are those of Bind, or nil.
-func (s *tenantSelector) resolveTenant(info *sqlscan.Statement, sql string, arguments []byte, isLate bool) error {
+// resolveTenant applies what a statement says about its tenant, and fails it if it needs one.
+func (s *tenantSelector) resolveTenant(info *sqlscan.Statement, sql string, parameters boundParameters, isLate bool) error {
 	if err := s.applyTenantComment(info, isLate); err != nil {
 		return err
 	}
-	if err := s.applySetConfigCalls(info, arguments, isLate); err != nil {
+	if err := s.applySetConfigCalls(info, parameters, isLate); err != nil {
 		return err
 	}
 	if err := s.enterNamedTenant(info, isLate); err != nil {
@@ -89,12 +88,12 @@ func (s *tenantSelector) applyTenantComment(info *sqlscan.Statement, isLate bool
 	return s.changeTenant(tenantChange{key: info.CommentTenant, isLocal: true, isLate: isLate})
 }
 
-// applySetConfigCalls serves the calls that name the tenant, and records the names of other settings. arguments are those of Bind, or nil.
-func (s *tenantSelector) applySetConfigCalls(info *sqlscan.Statement, arguments []byte, isLate bool) error {
+// applySetConfigCalls serves the calls that name the tenant, and records the names of other settings.
+func (s *tenantSelector) applySetConfigCalls(info *sqlscan.Statement, parameters boundParameters, isLate bool) error {
 	for _, call := range info.SetConfigCalls {
-		name, hasName := resolveOperand(call.Name, arguments)
-		key, hasKey := resolveOperand(call.Value, arguments)
-		scope, hasScope := resolveOperand(call.IsLocal, arguments)
+		name, hasName := parameters.resolveOperand(call.Name)
+		key, hasKey := parameters.resolveOperand(call.Value)
+		scope, hasScope := parameters.resolveOperand(call.IsLocal)
 		change := tenantChange{key: key, isLocal: sqlscan.IsTrue(scope), isLate: isLate}
 		if !strings.EqualFold(name, sqlscan.TenantSetting) {
 			if !hasName && !change.isLocal {
@@ -131,26 +130,6 @@ func (s *tenantSelector) addCustomSettings(names []string) {
 		}
 	}
 	s.router.pools.SettingNames.AddNames(names)
-}
-
-// listParameters returns the values in the arguments of Bind.
-func listParameters(arguments []byte) [][]byte {
-	if len(arguments) < 2 {
-		return nil
-	}
-	valuesOffset := min(2+2*int(binary.BigEndian.Uint16(arguments)), len(arguments))
-	return slices.Collect(wire.IterateValues(arguments[valuesOffset:]))
-}
-
-func resolveOperand(operand sqlscan.Operand, arguments []byte) (value string, isKnown bool) {
-	if operand.IsComputed || operand.Parameter == 0 {
-		return operand.Text, !operand.IsComputed
-	}
-	values := listParameters(arguments)
-	if operand.Parameter > len(values) || values[operand.Parameter-1] == nil {
-		return "", false
-	}
-	return string(values[operand.Parameter-1]), true
 }
 
 // changeTenant moves a transaction that has not accessed data to the new tenant's cell.

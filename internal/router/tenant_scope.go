@@ -14,6 +14,8 @@ type tenantScope struct {
 	// committedTenant is the session's after the last COMMIT that has been translated, which need not have run yet.
 	committedTenant *routes.Tenant
 	lastSavepoint   *savepoint
+	// isPendingTenantVoid means that an error has followed the last end of a transaction, so that pendingTenant takes no effect.
+	isPendingTenantVoid bool
 }
 
 // savepoint is immutable, because a retry restores an earlier copy of the transaction.
@@ -29,9 +31,11 @@ func (s *tenantSelector) trackTenant(info *sqlscan.Statement, sql string, isFail
 	switch t := &s.transaction; {
 	case info.Flags.Has(sqlscan.FlagDefault) && info.Kind != sqlscan.KindSetTenant:
 		t.namedTenant, t.pendingTenant = s.startupTenant, s.startupTenant
+		if isDiscardAll(info) {
+			s.expectCommit()
+		}
 	case info.Kind == sqlscan.KindCommit && !isFailed:
-		t.namedTenant, t.committedTenant = t.pendingTenant, t.pendingTenant
-		s.round.committingTenants = append(s.round.committingTenants, t.pendingTenant)
+		s.expectCommit()
 	case info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback:
 		t.namedTenant, t.pendingTenant = t.committedTenant, t.committedTenant
 	case info.Kind == sqlscan.KindSetup:
@@ -39,9 +43,20 @@ func (s *tenantSelector) trackTenant(info *sqlscan.Statement, sql string, isFail
 	}
 }
 
+// isDiscardAll reports whether info is DISCARD ALL, which commits at once, also in a pipeline.
+func isDiscardAll(info *sqlscan.Statement) bool {
+	return info.Kind == sqlscan.KindSession && info.Flags.Has(sqlscan.FlagDefault)
+}
+
+func (s *tenantSelector) expectCommit() {
+	t := &s.transaction
+	t.namedTenant, t.committedTenant = t.pendingTenant, t.pendingTenant
+	s.round.committingTenants = append(s.round.committingTenants, t.pendingTenant)
+}
+
 // recordCommit handles the completion of a COMMIT, after which no rollback undoes an earlier assignment.
 func (r responseReader) recordCommit() {
-	r.transaction.isAborted = false
+	r.transaction.isAborted, r.transaction.isPendingTenantVoid = false, false
 	r.transaction.guard.recordCommit()
 	if tenants := r.round.committingTenants; len(tenants) > 0 {
 		r.transaction.previousTenant, r.round.committingTenants = tenants[0], tenants[1:]

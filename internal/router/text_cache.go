@@ -29,7 +29,8 @@ type textCache struct {
 
 func (tr *translator) findStatementText(sql []byte) *statementText {
 	cache := &tr.router.texts
-	isCacheable := len(sql) <= maxUnreservedSize && !tr.settings.parameters.HasBackslashEscapes
+	isCacheable := len(sql) <= maxUnreservedSize && !tr.settings.parameters.HasBackslashEscapes &&
+		!sqlscan.HasASCIITrailingBytes(tr.settings.parameters.Values["client_encoding"])
 	if isCacheable {
 		cache.mutex.RLock()
 		text := cache.texts[string(sql)]
@@ -40,7 +41,7 @@ func (tr *translator) findStatementText(sql []byte) *statementText {
 	}
 	text := &statementText{sql: string(sql)}
 	// The server rejects a text with several statements.
-	if !strings.Contains(text.sql, ";") || sqlscan.CountStatements(text.sql, tr.settings.parameters.HasBackslashEscapes) <= 1 {
+	if !strings.Contains(text.sql, ";") || sqlscan.CountStatements(tr.settings.maskText(text.sql), tr.settings.parameters.HasBackslashEscapes) <= 1 {
 		text.info = tr.scanStatements(text.sql)[0]
 	}
 	if isCacheable {

@@ -64,7 +64,7 @@ func (t *transaction) recordStatus(status byte) {
 
 func (e *exchange) endTransaction() {
 	tenant := e.transaction.pendingTenant
-	if e.transaction.isAborted {
+	if e.transaction.isPendingTenantVoid {
 		tenant = e.transaction.previousTenant
 	}
 	timing := e.router.classes.finishTiming(e.transaction.timing)
@@ -101,6 +101,7 @@ func (tr *translator) recordProgress(info *sqlscan.Statement, sql string) {
 	case sqlscan.KindCommit, sqlscan.KindRollback:
 		tr.round.mayCommit = tr.round.mayCommit || info.Kind == sqlscan.KindCommit
 		t.isExplicit, t.isReadOnly, t.isStarted, tr.round.isGuarded, t.guard.hasSettings = false, false, true, false, false
+		tr.round.hasTransactionEnd, t.isFailed = true, t.isBeginFailed
 		if info.Kind == sqlscan.KindRollback {
 			t.guard.recordRollback()
 		}
@@ -146,7 +147,7 @@ func (tr *translator) executeLocally(info *sqlscan.Statement, sql string) (isHan
 	case info.Kind != sqlscan.KindBegin && t.isExplicit && (t.isFailed || len(t.prelude) == 1):
 		tag, t.isAborted = "COMMIT", t.isFailed || info.Kind == sqlscan.KindRollback
 		if t.isAborted {
-			tag = "ROLLBACK"
+			tag, t.isPendingTenantVoid = "ROLLBACK", true
 		}
 		tr.endTransaction()
 	default:

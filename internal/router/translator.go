@@ -85,15 +85,17 @@ func (tr *translator) admitStatement(info *sqlscan.Statement, sql string) error 
 	if err := tr.checkStatement(info); err != nil {
 		return err
 	}
-	if tr.backend != nil && !tr.round.isGuarded && tr.guard.needsCommitGuard(info) {
-		tr.guard.sendCommitGuard()
-	}
 	if !info.Kind.AccessesData() && info.Kind != sqlscan.KindLock {
-		return tr.attacher.attachBackend(info)
+		err := tr.attacher.attachBackend(info)
+		if err == nil {
+			tr.guard.sendCommitGuard(info)
+		}
+		return err
 	}
 	// These cannot be replayed after they have begun.
 	isIrreversible := info.Kind == sqlscan.KindCopyIn || info.Kind == sqlscan.KindStandalone && !t.isExplicit
-	if isIrreversible || t.isExplicit && !t.isReadOnly {
+	// A freeze waits for prepared transactions, so their ends must not wait for it.
+	if isIrreversible && !info.Flags.Has(sqlscan.FlagEndsPrepared) || t.isExplicit && !t.isReadOnly {
 		if err := tr.attacher.holdDuringCutover(); err != nil {
 			return err
 		}
@@ -126,6 +128,6 @@ func (tr *translator) checkStatement(info *sqlscan.Statement) error {
 
 // scanStatements classifies sql. The result is valid until the next call.
 func (tr *translator) scanStatements(sql string) []sqlscan.Statement {
-	tr.scanned = sqlscan.AppendStatements(tr.scanned[:0], sql, tr.settings.parameters.HasBackslashEscapes)
+	tr.scanned = sqlscan.AppendStatements(tr.scanned[:0], tr.settings.maskText(sql), tr.settings.parameters.HasBackslashEscapes)
 	return tr.scanned
 }

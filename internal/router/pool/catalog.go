@@ -36,7 +36,7 @@ var (
 	// codeSQL returns the name, language, text and immutability of all code that can create or name session state. Printing
 	// an expression locks its table, so only those that call a relevant function are printed.
 	codeSQL = applicationObjectsSQL + `, calls AS (SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' AS pattern FROM pg_proc
-			WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^(set_config|current_setting|currval|lastval|query_to_xml.*|pg_(try_)?advisory_(xact_)?lock.*)$')
+			WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^(set_config|current_setting|currval|lastval|pg_notify|query_to_xml.*|pg_(try_)?advisory_(xact_)?lock.*)$')
 		SELECT proname::text, lanname::text, concat(prosrc, pg_get_function_sqlbody(routines.oid), ';', pg_get_expr(proargdefaults, 0)), provolatile = 'i'
 			FROM routines JOIN pg_language ON pg_language.oid = prolang WHERE lanname NOT IN ('c', 'internal')
 		UNION ALL SELECT '', 'sql', pg_get_ruledef(oid), false FROM rules, calls WHERE concat(ev_qual, ev_action) ~ pattern
@@ -44,7 +44,7 @@ var (
 			FROM policies, calls WHERE concat(polqual, polwithcheck) ~ pattern
 		UNION ALL SELECT '', 'sql', pg_get_expr(adbin, adrelid), false FROM defaults, calls WHERE adbin::text ~ pattern
 		UNION ALL SELECT '', 'sql', 'lastval()', false FROM sequence_reads
-		UNION ALL SELECT DISTINCT '', '` + implicitCallMarker + `', proname::text, false FROM implicit_calls
+		UNION ALL SELECT DISTINCT '', '` + implicitCallMarker + `', proname::text, needs_write FROM implicit_calls
 		UNION ALL SELECT '', '` + compiledFunctionMarker + `', proname::text, false FROM routines JOIN pg_language ON pg_language.oid = prolang
 			WHERE lanname IN ('c', 'internal') AND proparallel <> 's' AND provolatile <> 'i' AND EXISTS (SELECT FROM cached_sequences)
 		UNION ALL SELECT '', '` + cachedSequenceMarker + `', '', false WHERE EXISTS (SELECT FROM cached_sequences)
@@ -104,10 +104,12 @@ func (c *StateCatalog) GetRisks() Risks { return c.code.Load().risks }
 // GetCallEffects returns the functions whose calls need the router's attention, by name.
 func (c *StateCatalog) GetCallEffects() map[string]CallEffects { return c.code.Load().callEffects }
 
-// MayTakeAdvisoryLocks reports whether the cell's code can take an advisory lock.
-func (c *StateCatalog) MayTakeAdvisoryLocks() bool {
-	code := c.code.Load()
-	return code.takesAdvisoryLocks || code.risks&RiskPinningState != 0
+// GetImplicitEffects returns the Flags and ResetSettings of the code that a statement can run without naming it. mayWrite adds triggers and defaults.
+func (c *StateCatalog) GetImplicitEffects(mayWrite bool) CallEffects {
+	if mayWrite {
+		return c.code.Load().writeEffects
+	}
+	return c.code.Load().readEffects
 }
 
 // HasFunction reports whether the cell has a function of that name, in another language than C.

@@ -13,7 +13,7 @@ import (
 const (
 	// cachedSequenceMarker reports a sequence with a CACHE above 1.
 	cachedSequenceMarker = "cached sequence"
-	// implicitCallMarker names a function that a trigger, view or other object calls.
+	// implicitCallMarker names a function that a trigger, view or other object calls. Its last column is true if only a write does so.
 	implicitCallMarker = "implicit call"
 	// compiledFunctionMarker names a function in C that can read sequence state. One that is PARALLEL SAFE or IMMUTABLE must not.
 	compiledFunctionMarker = "compiled function"
@@ -28,8 +28,9 @@ type codeSummary struct {
 	risks                    Risks
 	listedNames, customNames []string
 	callEffects              map[string]CallEffects
-	takesAdvisoryLocks       bool
 	functionNames            map[string]bool
+	// readEffects and writeEffects are the results of GetImplicitEffects.
+	readEffects, writeEffects CallEffects
 	// plansHoldSettings means that an immutable function reads a setting, whose value the planner then stores in a plan.
 	plansHoldSettings bool
 	// hasDateConstant means that a function in PL/pgSQL or SQL has one, which its cached plan holds.
@@ -38,7 +39,12 @@ type codeSummary struct {
 	hasCachedSequence, readsSequenceState bool
 }
 
-var unknownCode = &codeSummary{risks: allRisks, plansHoldSettings: true}
+// serverLocalFlags are the effects that reach only the sessions of one server.
+const serverLocalFlags = sqlscan.FlagNotifies | sqlscan.FlagTakesAdvisoryLock
+
+var unknownCode = &codeSummary{
+	risks: allRisks, plansHoldSettings: true, readEffects: CallEffects{Flags: serverLocalFlags}, writeEffects: CallEffects{Flags: serverLocalFlags},
+}
 
 // CallEffects are what a function can do, by itself or through others, that no check of a hand-over finds.
 type CallEffects struct {
@@ -50,11 +56,13 @@ type CallEffects struct {
 	ChangesProcess bool
 	// ReadsSequenceState includes SQL that the function does not show.
 	ReadsSequenceState bool
+	// Flags is a subset of FlagNotifies and FlagTakesAdvisoryLock.
+	Flags sqlscan.Flags
 }
 
 func newCallEffects(code string, scanned sqlscan.Statement) CallEffects {
 	effects := CallEffects{
-		ResetSettings: scanned.ResetSettings, ChangesProcess: scanned.Flags.Has(sqlscan.FlagChangesProcess),
+		Flags: scanned.Flags & serverLocalFlags, ResetSettings: scanned.ResetSettings, ChangesProcess: scanned.Flags.Has(sqlscan.FlagChangesProcess),
 		ReadsSequenceState: scanned.Flags.Has(sqlscan.FlagReadsSequenceState),
 		AssignsTenant:      slices.ContainsFunc(scanned.SetConfigCalls, func(call sqlscan.SetConfigCall) bool { return call.Name.Text == sqlscan.TenantSetting }),
 	}
@@ -69,12 +77,12 @@ func (e CallEffects) Merge(other CallEffects) CallEffects {
 	return CallEffects{
 		NamePrefixes: mergeSets(e.NamePrefixes, other.NamePrefixes), ResetSettings: mergeSets(e.ResetSettings, other.ResetSettings),
 		AssignsTenant: e.AssignsTenant || other.AssignsTenant, ChangesProcess: e.ChangesProcess || other.ChangesProcess,
-		ReadsSequenceState: e.ReadsSequenceState || other.ReadsSequenceState,
+		ReadsSequenceState: e.ReadsSequenceState || other.ReadsSequenceState, Flags: e.Flags | other.Flags,
 	}
 }
 
 func (e CallEffects) isEmpty() bool {
-	return len(e.NamePrefixes) == 0 && len(e.ResetSettings) == 0 && !e.AssignsTenant && !e.ChangesProcess && !e.ReadsSequenceState
+	return len(e.NamePrefixes) == 0 && len(e.ResetSettings) == 0 && !e.AssignsTenant && !e.ChangesProcess && !e.ReadsSequenceState && e.Flags == 0
 }
 
 func mergeSets(first, second []string) []string {
@@ -112,7 +120,9 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 	summary := &codeSummary{digest: digest, callEffects: map[string]CallEffects{}, functionNames: map[string]bool{}}
 	graph := callGraph{callers: map[string][]string{}, constants: map[string][]string{}}
 	ownEffects := map[string]CallEffects{}
-	var immutableNames, readerNames, implicitCalls []string
+	var immutableNames, readerNames []string
+	// The value is true if a read can call the function. The empty name stands for the expressions of views, policies and defaults.
+	implicitCalls := map[string]bool{"": true}
 	for _, row := range rows {
 		name, language, text := row[0], row[1], row[2]
 		summary.readsSequenceState = summary.readsSequenceState || sequenceReadPattern.MatchString(text)
@@ -120,7 +130,7 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 		case cachedSequenceMarker:
 			summary.hasCachedSequence = true
 		case implicitCallMarker:
-			implicitCalls = append(implicitCalls, text)
+			implicitCalls[text] = implicitCalls[text] || row[3] != "t"
 		case compiledFunctionMarker:
 			ownEffects[text] = ownEffects[text].Merge(CallEffects{ReadsSequenceState: true})
 		case "":
@@ -132,7 +142,7 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 			ownEffects[name] = ownEffects[name].Merge(newCallEffects(text, scanned))
 		default:
 			summary.risks, summary.customNames = allRisks, sqlscan.AppendSettingNames(summary.customNames, text)
-			ownEffects[name] = ownEffects[name].Merge(CallEffects{ReadsSequenceState: true})
+			ownEffects[name] = ownEffects[name].Merge(CallEffects{ReadsSequenceState: true, Flags: serverLocalFlags})
 		}
 		if name == "" {
 			continue
@@ -151,8 +161,9 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 			summary.addCallEffects(graph, name, effects)
 		}
 	}
-	summary.readsSequenceState = summary.readsSequenceState || ownEffects[""].ReadsSequenceState ||
-		slices.ContainsFunc(implicitCalls, func(name string) bool { return summary.callEffects[name].ReadsSequenceState })
+	for name, isCalledByRead := range implicitCalls {
+		summary.addImplicitEffects(summary.callEffects[name].Merge(ownEffects[name]), isCalledByRead)
+	}
 	readers := graph.findCallers(readerNames...)
 	summary.plansHoldSettings = slices.ContainsFunc(immutableNames, func(name string) bool { return readers[name] })
 	// The text is in the encoding of the database, and the scanner replaces bytes that are not UTF-8.
@@ -160,9 +171,17 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 	return summary
 }
 
+func (s *codeSummary) addImplicitEffects(effects CallEffects, isCalledByRead bool) {
+	s.readsSequenceState = s.readsSequenceState || effects.ReadsSequenceState
+	effects = CallEffects{Flags: effects.Flags, ResetSettings: effects.ResetSettings}
+	s.writeEffects = s.writeEffects.Merge(effects)
+	if isCalledByRead {
+		s.readEffects = s.readEffects.Merge(effects)
+	}
+}
+
 func (s *codeSummary) addScannedCode(scanned sqlscan.Statement) {
 	s.customNames = append(append(s.customNames, scanned.CustomSettings...), scanned.ReadSettings...)
-	s.takesAdvisoryLocks = s.takesAdvisoryLocks || scanned.Flags.Has(sqlscan.FlagTakesAdvisoryLock)
 	if scanned.Flags.Has(sqlscan.FlagChangesSettings) {
 		s.risks |= RiskSettings
 	}

@@ -12,12 +12,10 @@ import (
 )
 
 const (
-	// visibleStateSQL finds the state that cannot be carried and is cheap to find. Every hand-over evaluates it.
-	visibleStateSQL = `EXISTS (SELECT pg_catalog.pg_listening_channels())
+	// pinningStateSQL finds all state that cannot be carried. Every hand-over evaluates it. It reads the server's whole lock table.
+	pinningStateSQL = `EXISTS (SELECT pg_catalog.pg_listening_channels())
 		OR EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
-		OR pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.<>) 0 AND cellshift.has_temporary_objects()`
-	// pinningStateSQL finds all state that cannot be carried. It reads the server's whole lock table.
-	pinningStateSQL = visibleStateSQL + `
+		OR pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.<>) 0 AND cellshift.has_temporary_objects()
 		OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statement() WHERE from_sql)
 		OR EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE locktype OPERATOR(pg_catalog.=) 'advisory' AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid())`
 
@@ -40,10 +38,7 @@ var (
 // newCheckStatement returns a statement that fails if the previous client has left state that it has not
 // recorded. With RiskSettings, its parameter is the expected result of fingerprintSQL.
 func newCheckStatement(risks Risks, fingerprintSQL string) *Statement {
-	condition := visibleStateSQL
-	if risks&RiskPinningState != 0 {
-		condition = pinningStateSQL
-	}
+	condition := pinningStateSQL
 	if risks&RiskSettings != 0 {
 		condition += " OR (" + fingerprintSQL + ") OPERATOR(pg_catalog.<>) $1"
 	}

@@ -20,6 +20,14 @@ type sequenceState struct {
 func (b *Backend) PrepareSequenceState(isReader bool) error {
 	state, code := &b.sequences, b.pool.catalog.code.Load()
 	state.mayKeep = state.mayHaveDrawn && code.hasCachedSequence && !code.readsSequenceState && !isReader && !b.IsStandby
+	if state.mayKeep && (b.needsHandOver || state.isInherited) {
+		// The summary can be seconds old, so the cell must confirm it. Any failure selects the reset.
+		rows, err := b.queryOnce(digestSQL)
+		if err != nil && !IsStatementError(err) {
+			return fmt.Errorf("read the digest of the cell's code: %w", err)
+		}
+		state.mayKeep = err == nil && rows[0][0] == code.digest
+	}
 	if b.needsHandOver || !state.isInherited || state.mayKeep {
 		return nil
 	}

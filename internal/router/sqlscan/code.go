@@ -11,7 +11,7 @@ var settingPrefixPattern = regexp.MustCompile(`(?i)(?:'|\bset\s+(?:session\s+)?)
 var rawPlaceholderPattern = regexp.MustCompile(`%[\d$*-]*s`)
 
 // opaqueFlags are the effects of SQL whose text is not known.
-const opaqueFlags = FlagChangesSettings | FlagMayPin | FlagReadsSequenceState
+const opaqueFlags = FlagChangesSettings | FlagMayPin | FlagReadsSequenceState | FlagNotifies | FlagTakesAdvisoryLock
 
 // ScanCode returns the effects on the session that a body in SQL or PL/pgSQL can have. It errs towards reporting them.
 func ScanCode(code string) Statement {
@@ -50,9 +50,13 @@ func (s *Statement) scanCodeToken(previous, current token, tokens *lexer) {
 			s.scanCode(text)
 		}
 	case current.isWord("execute"):
+		// A quoted name can be that of a function.
+		s.Flags |= FlagReadsSequenceState
 		if !startsWithKnownCommand(*tokens) {
 			s.Flags |= opaqueFlags | FlagRunsDynamicSQL
 		}
+	case isFirst && current.isWord("notify"):
+		s.Flags |= FlagNotifies
 	case isFirst && current.isWord("discard"):
 		s.Flags |= FlagChangesSettings
 	case isFirst && current.isAnyWord("set", "reset"):

@@ -117,8 +117,12 @@ func (s *Statement) scanSessionEffect(name []byte, previous token, tokens *lexer
 		if previous.isAnyWord("create", "replace", "local", "global", "into") {
 			s.Flags |= FlagMayPin
 		}
-	case "pg_temp", "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared":
+	case "pg_temp":
 		s.Flags |= FlagMayPin
+	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared":
+		s.Flags |= FlagMayPin | FlagTakesAdvisoryLock
+	case "pg_notify":
+		s.Flags |= FlagNotifies
 	case "pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all":
 		s.Flags |= FlagMayUnpin
 	case "pg_type", "regtype", "to_regtype":

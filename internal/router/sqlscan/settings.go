@@ -23,6 +23,8 @@ type Operand struct {
 	Parameter int
 	// IsComputed means that the argument is neither.
 	IsComputed bool
+	// Casts are the names of the types to which the value is converted, in order.
+	Casts []string
 }
 
 // SetConfigCall holds the arguments of a call of set_config that can name the tenant.
@@ -53,7 +55,7 @@ func (s *Statement) scanTenantComment(comments string) {
 	}
 }
 
-// readOperand consumes one argument, and the comma or parenthesis after it. Casts are ignored.
+// readOperand consumes one argument, and the comma or parenthesis after it.
 func readOperand(tokens *lexer) Operand {
 	depth := tokens.depth
 	isEnd := func(current token) bool {
@@ -74,6 +76,9 @@ func readOperand(tokens *lexer) Operand {
 	previous := first
 	for current := tokens.readToken(); !isEnd(current); previous, current = current, tokens.readToken() {
 		operand.IsComputed = operand.IsComputed || !current.isSymbol(':') && (!previous.isSymbol(':') || !current.isName())
+		if name, _ := current.decodeValue(); current.isName() && !operand.IsComputed {
+			operand.Casts = append(operand.Casts, name)
+		}
 	}
 	return operand
 }

@@ -87,10 +87,16 @@ const (
 	FlagWrites
 	// FlagHasRelativeTime marks a constant such as 'today', whose value depends on the time of parsing.
 	FlagHasRelativeTime
-	// FlagTakesAdvisoryLock marks a call that takes an advisory lock for the transaction.
+	// FlagTakesAdvisoryLock marks a call that can take an advisory lock.
 	FlagTakesAdvisoryLock
 	// FlagReadsSequenceState marks a statement that can call currval or lastval.
 	FlagReadsSequenceState
+	// FlagNotifies marks a statement that can queue a notification, which assigns no transaction ID and takes no lock.
+	FlagNotifies
+	// FlagPreparesTransaction marks PREPARE TRANSACTION.
+	FlagPreparesTransaction
+	// FlagEndsPrepared marks COMMIT PREPARED and ROLLBACK PREPARED.
+	FlagEndsPrepared
 )
 
 // Has reports whether any of the flags in mask is set.
@@ -204,12 +210,14 @@ func (s *Statement) classifyTokens(first token, tokens *lexer) {
 		s.Kind, s.Flags = KindSession, FlagMayUnpin
 	case "deallocate":
 		s.classifyDeallocate(tokens)
+	case "notify":
+		s.Flags = FlagNotifies
 	case "listen":
 		s.Flags = FlagMayPin
 	case "prepare":
 		s.Flags = FlagMayPin
 		if tokens.acceptWord("transaction") && tokens.peekToken().isString() {
-			s.Kind, s.Flags = KindCommit, 0
+			s.Kind, s.Flags = KindCommit, FlagPreparesTransaction
 		}
 	case "call", "vacuum", "cluster", "reindex":
 		s.Kind = KindStandalone
@@ -268,7 +276,7 @@ func (s *Statement) classifyEnd(kind Kind, tokens *lexer) {
 	case tokens.isAtEnd():
 		s.Kind, s.Flags = kind, FlagPlain
 	case tokens.acceptWord("prepared"):
-		s.Kind = KindStandalone
+		s.Kind, s.Flags = KindStandalone, FlagEndsPrepared
 	case tokens.acceptWord("to"):
 		s.Kind = KindSetup
 	default:

@@ -11,7 +11,7 @@ var classifications = map[string]Statement{
 	"/* a /* b */ */ select 1 -- ; drop":  {Kind: KindSelect},
 	"SELECT temp FROM t FOR UPDATE":       {Kind: KindSelect, Flags: FlagMayReadRelation | FlagConditional | FlagNeedsPrimary},
 	"SELECT 'pg_advisory_lock', $$;$$":    {Kind: KindSelect},
-	"SELECT pg_advisory_lock(1)":          {Kind: KindSelect, Flags: FlagMayReadRelation | FlagMayPin},
+	"SELECT pg_advisory_lock(1)":          {Kind: KindSelect, Flags: FlagMayReadRelation | FlagMayPin | FlagTakesAdvisoryLock},
 	"SELECT set_config('A.b', '1', true)": {Kind: KindSelect, Flags: FlagMayReadRelation | FlagLocal},
 	"SELECT set_config('A.b', f(1, true), false)": {
 		Kind: KindSelect, Flags: FlagMayReadRelation | FlagChangesSettings, CustomSettings: []string{"a.b"},
@@ -20,8 +20,8 @@ var classifications = map[string]Statement{
 	"START TRANSACTION":                            {Kind: KindBegin, Flags: FlagPlain | FlagStart},
 	"BEGIN ISOLATION LEVEL":                        {Kind: KindBegin},
 	"COMMIT AND CHAIN":                             {Kind: KindCommit},
-	"COMMIT PREPARED 'x'":                          {Kind: KindStandalone},
-	"PREPARE TRANSACTION 'x'":                      {Kind: KindCommit},
+	"COMMIT PREPARED 'x'":                          {Kind: KindStandalone, Flags: FlagEndsPrepared},
+	"PREPARE TRANSACTION 'x'":                      {Kind: KindCommit, Flags: FlagPreparesTransaction},
 	"PREPARE transaction AS SELECT 1":              {Kind: KindOther, Flags: FlagMayPin},
 	"ROLLBACK WORK TO s":                           {Kind: KindSetup},
 	"SET LOCAL work_mem = 1":                       {Kind: KindSetup, Flags: FlagLocal},
@@ -42,7 +42,7 @@ var classifications = map[string]Statement{
 	"CREATE LOCAL TEMP VIEW v AS SELECT":           {Kind: KindOther, Flags: FlagMayPin | FlagMayUnpin},
 	"DO $$ BEGIN PERFORM 1; END $$":                {Kind: KindOther, Flags: FlagConditional},
 	"DO LANGUAGE plpgsql 'BEGIN COMMIT; END'":      {Kind: KindStandalone, Flags: FlagConditional},
-	`SELECT "pg_advisory_lock"(1)`:                 {Kind: KindSelect, Flags: FlagMayReadRelation | FlagMayPin},
+	`SELECT "pg_advisory_lock"(1)`:                 {Kind: KindSelect, Flags: FlagMayReadRelation | FlagMayPin | FlagTakesAdvisoryLock},
 	"SELECT set_config('a.' || 'b', '1', false)":   {Kind: KindSelect, Flags: FlagMayReadRelation | FlagChangesSettings | FlagHidesSettingName},
 	"SELECT current_setting('a.b'::text, true)":    {Kind: KindSelect, Flags: FlagMayReadRelation, ReadSettings: []string{"a.b"}},
 	"UPDATE pg_settings SET setting = 1":           {Kind: KindOther, Flags: FlagChangesSettings},
@@ -52,7 +52,7 @@ var classifications = map[string]Statement{
 	"-- cellshift.tenant=42\nBEGIN":                {Kind: KindBegin, Flags: FlagPlain, CommentTenant: "42"},
 	"SELECT 1 /* cellshift.tenant=42 */":           {Kind: KindSelect},
 	"SELECT set_config('cellshift.tenant', $1::text, true)": {Kind: KindSelect, Flags: FlagMayReadRelation, SetConfigCalls: []SetConfigCall{
-		{Name: Operand{Text: TenantSetting}, Value: Operand{Parameter: 1}, IsLocal: Operand{Text: "true"}},
+		{Name: Operand{Text: TenantSetting}, Value: Operand{Parameter: 1, Casts: []string{"text"}}, IsLocal: Operand{Text: "true"}},
 	}},
 }
 
