@@ -72,6 +72,9 @@ func (applier *Applier) FindOwnedKeys(ctx context.Context, snapshot *pg.Snapshot
 
 // HasOwnedRow reports whether one of keys is the tenant's on the source, under snapshot.
 func HasOwnedRow(ctx context.Context, snapshot *pg.Snapshot, keys map[*Table][]changelog.Key) (hasRow bool, err error) {
+	if len(keys) == 0 {
+		return false, nil
+	}
 	err = snapshot.Use(ctx, func(conn *pgx.Conn) error {
 		for table, tableKeys := range keys {
 			err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT "+table.Source.getOwnedKeysSQL(tableKeys)+")", pgx.QueryExecModeExec).Scan(&hasRow)
