@@ -61,6 +61,7 @@ Environment:
 	flags.StringVar(&config.PeerListenAddress, "peer-listen", "127.0.0.1:7401", "IP address and port for the other controllers")
 	flags.StringVar(&peers, "peers", "", "every controller as NAME=URL, separated by commas (default: this one alone)")
 	flags.StringSliceVar(&config.PeerHosts, "peer-hosts", nil, "admit only peers whose certificate is valid for one of these hosts (default: any certificate of the CA)")
+	flags.BoolVar(&config.AllowsInsecurePeers, "insecure-peers", false, "serve the peer port beyond loopback without TLS, and so without authentication")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", member.DefaultElectionTimeout, "silence after which etcd elects another leader; at least 10 round trips")
 	flags.DurationVar(&config.CutoverTimeout, "cutover-timeout", controller.DefaultCutoverTimeout, "shortest time after which the controllers finish a mover's cutover attempt")
 	flags.StringSliceVar(&config.Etcd.Endpoints, "etcd-endpoints", nil, "URLs of an external etcd, in place of the embedded one")

@@ -43,6 +43,8 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// PeerHosts limits the certificates that the peer listener admits. The default is any of the CA.
 	PeerHosts []string
+	// AllowsInsecurePeers permits a PeerListenAddress beyond loopback without TLS.
+	AllowsInsecurePeers bool
 
 	// Etcd replaces the embedded member if it has endpoints.
 	Etcd ExternalEtcd
@@ -79,13 +81,21 @@ func (config Config) validate() error {
 		return errors.New("--peer-hosts needs mutual TLS: set CELLSHIFT_TLS_CA, CELLSHIFT_TLS_CERT and CELLSHIFT_TLS_KEY")
 	case hasTLS && (config.TLS.CA == "" || config.TLS.Certificate == "" || config.TLS.Key == ""):
 		return errors.New("mutual TLS needs all of CELLSHIFT_TLS_CA, CELLSHIFT_TLS_CERT and CELLSHIFT_TLS_KEY")
+	case !hasTLS && !config.AllowsInsecurePeers && len(config.Etcd.Endpoints) == 0 && isBeyondLoopback(config.PeerListenAddress):
+		return fmt.Errorf("--peer-listen %s would serve the whole authority without authentication: set CELLSHIFT_TLS_CA, CELLSHIFT_TLS_CERT and CELLSHIFT_TLS_KEY, "+
+			"or pass --insecure-peers if only the controllers can reach that port", config.PeerListenAddress)
 	}
 	for _, address := range []string{config.ListenAddress, config.PeerListenAddress} {
-		if host, _, err := net.SplitHostPort(address); err == nil && !hasTLS && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		if !hasTLS && isBeyondLoopback(address) {
 			slog.Warn("listening beyond loopback without TLS: anyone on the network can read the tokens and the cells' passwords", "address", address)
 		}
 	}
 	return nil
+}
+
+func isBeyondLoopback(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	return err == nil && host != "localhost" && !net.ParseIP(host).IsLoopback()
 }
 
 func (config Config) getBackupKey() string {

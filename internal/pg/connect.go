@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -65,6 +66,12 @@ func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
 	config, err := pgx.ParseConfig(string(dsn))
 	if err != nil {
 		return nil, RedactParseError(err, "DSN", "PostgreSQL URL or keyword/value string")
+	}
+	// In `user= password=SECRET`, the empty value takes the next word, which every connection error would print.
+	for keyword, value := range map[string]string{"host": config.Host, "user": config.User, "dbname": config.Database} {
+		if strings.HasPrefix(value, "password=") {
+			return nil, fmt.Errorf("the DSN has no value for %s", keyword)
+		}
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
 	maps.Copy(config.RuntimeParams, GetKeepaliveSettings())

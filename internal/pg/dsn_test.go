@@ -63,3 +63,11 @@ func TestParseErrorNamesTheFileAndNoPassword(t *testing.T) {
 		require.NotContains(t, err.Error(), "secret")
 	}
 }
+
+func TestEmptyValueDoesNotTakeThePassword(t *testing.T) {
+	t.Parallel()
+	for _, keyword := range []string{"host", "user", "dbname"} {
+		_, err := pg.ParseConfig(domain.DSN("host=one " + keyword + "= password=secret"))
+		require.EqualError(t, err, "the DSN has no value for "+keyword)
+	}
+}

@@ -27,6 +27,11 @@ BEGIN
             AND (SELECT oid FROM pg_database WHERE datname = current_database()) IN (SELECT pg_tablespace_databases(oid)))));
 END $$`
 
+// revokeFlushSQL also covers the grantees of ALTER DEFAULT PRIVILEGES.
+const revokeFlushSQL = `DO $$ BEGIN EXECUTE 'REVOKE ALL ON FUNCTION ` + flushFunctionName + ` FROM ' || (
+    SELECT concat('PUBLIC', string_agg(', ' || grantee::regrole, '')) FROM pg_catalog.pg_proc, pg_catalog.aclexplode(proacl)
+    WHERE oid = '` + flushFunctionName + `'::regproc AND grantee NOT IN (0, proowner)); END $$`
+
 // flushStateSQL returns the cell's role, or NULL unless a superuser owns the schema cellshift_admin.
 const flushStateSQL = `SELECT current_setting('is_superuser')::boolean,
 	EXISTS (SELECT FROM pg_proc WHERE proname = $1 AND pronamespace = to_regnamespace('cellshift_admin')),
@@ -51,7 +56,7 @@ func ListFlushStatements(ctx context.Context, conn *pgx.Conn, restores bool) ([]
 		return nil, fmt.Errorf("%w: `cell add` did not have a superuser's DSN, so there is no schema cellshift_admin", ErrNoFlush)
 	}
 	return []string{
-		createFlushSQL, "REVOKE ALL ON FUNCTION " + flushFunctionName + " FROM PUBLIC", "GRANT EXECUTE ON FUNCTION " + flushFunctionName + " TO " + *cellRole,
+		createFlushSQL, revokeFlushSQL, "GRANT EXECUTE ON FUNCTION " + flushFunctionName + " TO " + *cellRole,
 		"SELECT " + flushFunctionName + "()",
 	}, nil
 }

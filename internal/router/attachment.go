@@ -283,10 +283,14 @@ func (a *attacher) retryUnavailable(group *pool.Group, standby *pool.Server, rou
 		return a.scheduleRetry(retry{reason: retryOnPrimary})
 	}
 	if pg.HasCode(cause, pgerrcode.InvalidPassword, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InvalidCatalogName) {
-		serverError, _ := errors.AsType[*pgconn.PgError](cause)
-		return a.failStatement(newError(serverError.Code, "cell %q refused the router's login: %s", group.Address.Name, serverError.Message))
+		return a.failLogin(group, cause)
 	}
 	return a.scheduleRetry(retry{reason: retryUnavailable, route: route, cell: group.Address.Name, cause: cause})
+}
+
+func (a *attacher) failLogin(group *pool.Group, refusal error) error {
+	serverError, _ := errors.AsType[*pgconn.PgError](refusal)
+	return a.failStatement(newError(serverError.Code, "cell %q refused the router's login: %s", group.Address.Name, serverError.Message))
 }
 
 // isRestricted reports that the session has neither a tenant nor a cell, so that its statements run on an arbitrary cell.

@@ -96,6 +96,9 @@ func (s *session) reportLoginParameters() error {
 	if err != nil {
 		return err
 	}
+	if refusal := group.CheckClientLogin(); refusal != nil {
+		return s.attacher.failLogin(group, refusal)
+	}
 	group.Catalog.Refresh()
 	if parameters, ok := group.FindLoginParameters(s.settings.current); ok {
 		s.settings.reportParameters(&s.client, parameters)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -68,6 +69,19 @@ func QuoteArgument(argument string) string {
 		return argument
 	}
 	return "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
+}
+
+// FormatCommand returns the shell command `cellshift subcommand operand flags...`. An operand that starts with a dash follows the flags and `--`.
+func FormatCommand(subcommand, operand string, flags ...string) string {
+	arguments := slices.Concat([]string{operand}, flags)
+	if strings.HasPrefix(operand, "-") {
+		arguments = slices.Concat(flags, []string{"--", operand})
+	}
+	command := "cellshift " + subcommand
+	for _, argument := range arguments {
+		command += " " + QuoteArgument(argument)
+	}
+	return EscapeLine(command)
 }
 
 // WriteTable writes header and rows in aligned columns. Every value is escaped with EscapeLine.

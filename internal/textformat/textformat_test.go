@@ -32,3 +32,9 @@ func TestQuoteArgumentIsOneShellWord(t *testing.T) {
 		require.Equal(t, "["+argument+"]", string(output))
 	}
 }
+
+func TestFormatCommandKeepsTheOperandOutOfTheFlags(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, "cellshift move start 'a;b' --to cell-2", textformat.FormatCommand("move start", "a;b", "--to", "cell-2"))
+	require.Equal(t, "cellshift move start --to cell-2 -- -1", textformat.FormatCommand("move start", "-1", "--to", "cell-2"))
+}

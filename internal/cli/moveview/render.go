@@ -196,13 +196,5 @@ func listNextCommands(move *cellshiftv1.Move) []string {
 
 // FormatCommand returns the shell command `cellshift move verb tenant flags...`.
 func FormatCommand(verb, tenant string, flags ...string) string {
-	arguments := append([]string{verb, tenant}, flags...)
-	if strings.HasPrefix(tenant, "-") {
-		arguments = append(append([]string{verb}, flags...), "--", tenant)
-	}
-	command := "cellshift move"
-	for _, argument := range arguments {
-		command += " " + textformat.QuoteArgument(argument)
-	}
-	return textformat.EscapeLine(command)
+	return textformat.FormatCommand("move "+verb, tenant, flags...)
 }

@@ -165,8 +165,7 @@ func newAdvisory(checkName, description, remedy string) *problem {
 
 // formatMoveCommand returns the command that starts this move with a collision policy.
 func (r *run) formatMoveCommand(policy string) string {
-	return fmt.Sprintf("cellshift move start %s --to %s --on-collision %s",
-		textformat.QuoteArgument(string(r.Tenant)), textformat.QuoteArgument(string(r.TargetName)), policy)
+	return textformat.FormatCommand("move start", string(r.Tenant), "--to", string(r.TargetName), "--on-collision", policy)
 }
 
 func listTables(schema *tenancy.Schema, kinds ...tenancy.Kind) []*tenancy.Table {

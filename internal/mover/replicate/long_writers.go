@@ -17,6 +17,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/textformat"
 )
 
 const (
@@ -177,7 +178,7 @@ func (loop *roundLoop) describeWriters(writers []fence.Writer) *waitReason {
 		description += fmt.Sprintf(". Long writers are cancelled once they have delayed the cutover for %s", schedule.cancelWritersAfter)
 	case max(writers[0].Age, schedule.writers.greatestAge) >= maxWriterAge || schedule.writers.interventionCount > holdsPerLongFreeze:
 		description += fmt.Sprintf(". No write may wait more than %s for it, so shorten or suspend that work, end it with pg_terminate_backend(pid), "+
-			"or let the move cancel it: `cellshift move limits %s --cancel-writers-after 1s`", maxWriterAge, loop.Lease.Tenant)
+			"or let the move cancel it: `%s`", maxWriterAge, textformat.FormatCommand("move limits", string(loop.Lease.Tenant), "--cancel-writers-after", "1s"))
 	}
 	return newWaitReason("a long write transaction of the tenant to end: %s", description)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/textformat"
 )
 
 const (
@@ -49,7 +50,7 @@ func (run *run) checkUninformedStandbys(ctx context.Context) (*waitReason, error
 		return nil, err
 	}
 	return newWaitReason("host %s of %s to confirm that it has received the start of this move, because it would serve the tenant if promoted; "+
-		"if it will not be promoted, run `cellshift cell add %s` with a DSN that omits it", address, run.source.Name, run.source.Name), nil
+		"if it will not be promoted, run `%s` with a DSN that omits it", address, run.source.Name, textformat.FormatCommand("cell add", string(run.source.Name))), nil
 }
 
 // checkStandbyReplay selects the delayed standbys, for which the pause waits only until they have flushed its commits.

@@ -36,6 +36,7 @@ type Pool struct {
 	catalog     *StateCatalog
 	serverStart serverStart
 	host        *host
+	login       loginStatus
 	// hasDialed is set by each attempt to open a backend.
 	hasDialed atomic.Bool
 

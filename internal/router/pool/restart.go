@@ -29,7 +29,7 @@ type serverStart struct {
 // openCheckedBackend opens a backend. A server that has started since the last one can have been restored to a time before a move, which
 // its guard finds only if the router knows of that move. So a router that is cut off from the controllers first asks the other cells.
 func (p *Pool) openCheckedBackend() (*Backend, error) {
-	backend, err := openBackend(p.ctx, p.target)
+	backend, err := p.logIn()
 	if err != nil {
 		return nil, err
 	}
