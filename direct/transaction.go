@@ -22,7 +22,10 @@ const (
 	refreshTimeout = time.Second
 )
 
-var errRestarted = errors.New("the cell has restarted since the route was read")
+var (
+	errRestarted = errors.New("the cell has restarted since the route was read")
+	errRerouted  = errors.New("the tenant has left the cell, which has not begun the transaction")
+)
 
 // IsRefused reports whether err is a refusal by a cell's fence. Nothing of the
 // transaction was applied, and it can be run again.
@@ -46,14 +49,12 @@ func (client *Client) RunTransaction(ctx context.Context, tenant string, options
 		return err
 	}
 	for retryIndex := 0; ; retryIndex++ {
-		isRetryable, err := runAttempt(ctx, current, options, work)
-		if !isRetryable || ctx.Err() != nil || time.Now().After(deadline) && !errors.Is(err, errRestarted) {
+		isRetryable, err := client.runAttempt(ctx, current, options, work)
+		if !isRetryable || ctx.Err() != nil || time.Now().After(deadline) && !errors.Is(err, errRestarted) && !errors.Is(err, errRerouted) {
 			return err
 		}
 		// Without the controllers the cached route remains, since an aborted cutover makes it valid again.
-		refreshContext, cancel := context.WithTimeout(ctx, refreshTimeout)
-		fetched, fetchError := client.fetchRoute(refreshContext, tenant)
-		cancel()
+		fetched, fetchError := client.refreshRoute(ctx, tenant)
 		switch {
 		case fetchError == nil && fetched != current:
 			current, retryIndex = fetched, 0
@@ -65,12 +66,43 @@ func (client *Client) RunTransaction(ctx context.Context, tenant string, options
 	}
 }
 
+func (client *Client) refreshRoute(ctx context.Context, tenant string) (route, error) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	return client.fetchRoute(ctx, tenant)
+}
+
+// hasLeftCell reports that the controllers route the tenant of cached to another cell.
+func (client *Client) hasLeftCell(ctx context.Context, cached route) bool {
+	fetched, err := client.refreshRoute(ctx, cached.tenant)
+	return err == nil && fetched.pool != cached.pool
+}
+
+// beginTransaction returns errRerouted if a cell that the tenant has left hangs or fails the login. Only its fence would say so otherwise.
+func (client *Client) beginTransaction(ctx context.Context, current route, options pgx.TxOptions) (pgx.Tx, error) {
+	beginContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(refreshTimeout, func() {
+		for !client.hasLeftCell(beginContext, current) {
+			if pg.Sleep(beginContext, refreshTimeout) != nil {
+				return
+			}
+		}
+		cancel(errRerouted)
+	}).Stop()
+	tx, err := current.pool.BeginTx(beginContext, options)
+	if err != nil && (errors.Is(context.Cause(beginContext), errRerouted) || !IsRefused(err) && !isUnavailable(err) && client.hasLeftCell(ctx, current)) {
+		return nil, errRerouted
+	}
+	return tx, err
+}
+
 // runAttempt checks ownership with BEGIN and again with COMMIT, which costs no round trip. The
 // second check covers a transaction that has only read while the tenant moved.
-func runAttempt(ctx context.Context, current route, options pgx.TxOptions, work func(pgx.Tx) error) (isRetryable bool, err error) {
+func (client *Client) runAttempt(ctx context.Context, current route, options pgx.TxOptions, work func(pgx.Tx) error) (isRetryable bool, err error) {
 	check := "SELECT cellshift.check_owner(" + pg.QuoteLiteral(current.tenant) + ")"
 	options.BeginQuery, options.CommitQuery = formatBegin(options)+"; "+check, check+"; COMMIT"
-	tx, err := current.pool.BeginTx(ctx, options)
+	tx, err := client.beginTransaction(ctx, current, options)
 	if err != nil {
 		return IsRefused(err) || isUnavailable(err), err
 	}

@@ -2,6 +2,8 @@ package router
 
 import (
 	"errors"
+	"os"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -48,6 +50,9 @@ func (a *attacher) attachBackend(info *sqlscan.Statement) error {
 	}
 	sessionTenant, exists := a.backend.TakeSessionTenant()
 	a.transaction.guard = guardState{sessionTenant: sessionTenant, hidesOtherTenant: exists && (a.transaction.tenant == nil || sessionTenant != a.transaction.tenant.Key)}
+	if err := a.confirmNewOwner(); err != nil {
+		return err
+	}
 	a.transaction.adoptAdmission(a.backend)
 	a.updateWarmUp()
 	for index, statement := range a.transaction.prelude {
@@ -61,6 +66,28 @@ func (a *attacher) attachBackend(info *sqlscan.Statement) error {
 		return a.reproduceFailure()
 	}
 	return a.waitForStandby()
+}
+
+// confirmNewOwner sends the guard alone to a cell that a waiting request has followed its tenant to, within the request's
+// remaining wait. Had the statement been sent too, a cell that hangs before its activation would leave the outcome unknown.
+func (a *attacher) confirmNewOwner() error {
+	if !a.wait.isCutover || a.route == nil || a.group.Address.Name == a.wait.firstCell || a.standby != nil || !a.round.isReplayable || a.transaction.isStarted {
+		return nil
+	}
+	backend := a.backend
+	timeout := time.AfterFunc(a.wait.getRemainingWait(), func() { _ = backend.Close() })
+	readGuard{a.exchange}.sendGuard(guardForm{}, true)
+	a.sendSync()
+	err := a.receiveResponses()
+	if !timeout.Stop() && ignoreInterruption(err) == nil {
+		a.discardBackend()
+		return &backendError{cause: os.ErrDeadlineExceeded}
+	}
+	if err == nil {
+		// That guard's transaction has ended, and the statement needs its own.
+		a.round.isGuarded, a.round.hasSentGuard, a.round.hasPassedGuard, a.transaction.guard.hasSettings = false, false, false, false
+	}
+	return err
 }
 
 // tryAttach leaves the session without a backend if the pool must be asked again.
@@ -173,7 +200,7 @@ func (a *attacher) selectGroup() (*pool.Group, *routes.Route, error) {
 		case len(cells) == 0:
 			return nil, nil, a.scheduleRetry(retry{reason: retryUnavailable, cause: errors.New("the router has received no routes")})
 		}
-		return a.router.pools.GetGroup(cells[a.wait.retryCount%len(cells)], a.user), nil, nil
+		return a.router.pools.GetGroup(a.router.selectCatalogCell(cells), a.user), nil, nil
 	}
 	if t.tenant.IsRemoved() {
 		tenant, failure := a.router.findTenant(string(t.tenant.Key))
@@ -199,6 +226,13 @@ func (a *attacher) selectGroup() (*pool.Group, *routes.Route, error) {
 	default:
 		return a.router.pools.GetGroup(address, a.user), route, nil
 	}
+}
+
+// selectCatalogCell returns the cell after the one that has last failed a request without a tenant.
+func (r *Router) selectCatalogCell(cells []*routes.Cell) *routes.Cell {
+	failed := r.failedCatalogCell.Load()
+	index := slices.IndexFunc(cells, func(cell *routes.Cell) bool { return failed != nil && cell.Name == *failed })
+	return cells[(index+1)%len(cells)]
 }
 
 func (a *attacher) selectNamedGroup() (*pool.Group, *routes.Route, error) {

@@ -33,7 +33,7 @@ func TestReadsAreRepeatedOnTheTargetWithoutEffects(t *testing.T) {
 	const scannedSQL = "SELECT coalesce(string_agg(relname, ',' ORDER BY relname), '') FROM pg_stat_user_tables WHERE relname LIKE '%_read' AND seq_scan > 0"
 	for deadline := time.Now().Add(time.Minute); f.queryText(f.admins[1], scannedSQL) != "bound_read,simple_read"; time.Sleep(20 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "the target has scanned: %s", f.queryText(f.admins[1], scannedSQL))
-		f.executeSQL(client, "SELECT call_outside() FROM volatile_read", "SELECT * FROM hidden_write", "SELECT get_one() FROM simple_read")
+		f.executeSQL(client, "SELECT call_outside() FROM volatile_read", "SELECT * FROM hidden_write", "SELECT get_one() FROM volatile_read", "SELECT now() FROM simple_read")
 		_, err := client.Exec(t.Context(), "SELECT FROM bound_read WHERE id = $1", 7)
 		require.NoError(t, err)
 	}
@@ -72,7 +72,7 @@ func TestRepeatedReadRunsNoVolatileFunctionAndHasTheClientsSettings(t *testing.T
 func TestRepeatedReadsUseNoConnectionOfANeighbour(t *testing.T) {
 	f := newFixture(t, withPoolSize(1, 1))
 	for index, body := range []string{"SELECT", "SELECT pg_sleep(1)"} {
-		pgtest.Exec(t, f.cells[index].AppDSN, "CREATE FUNCTION read_slowly() RETURNS int LANGUAGE sql STABLE AS '"+body+"; SELECT 1'")
+		pgtest.Exec(t, f.cells[index].AppDSN, "CREATE FUNCTION read_slowly() RETURNS int LANGUAGE sql IMMUTABLE AS '"+body+"; SELECT 1'")
 	}
 	f.beginMove()
 	f.publishCacheWarming()

@@ -88,6 +88,8 @@ type Router struct {
 	latencies   latency.Recorder
 
 	sequenceReaders sequenceReaders
+	// failedCatalogCell was the last to be unavailable for a request without a tenant.
+	failedCatalogCell atomic.Pointer[domain.CellName]
 
 	// Serve sets these.
 	ctx    context.Context

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -34,7 +35,9 @@ type waitState struct {
 	// cell, if not empty, is an owner that a refusal named.
 	cell domain.CellName
 	// hintEpoch is the epoch of that refusal.
-	hintEpoch    domain.Epoch
+	hintEpoch domain.Epoch
+	// firstCell is the one that the route named when the request began to wait.
+	firstCell    domain.CellName
 	isCutover    bool
 	needsPrimary bool
 	// needsSeparateHandOver gives a hand-over its own round trip, so that its error can be reported.
@@ -97,6 +100,11 @@ func (w *waitState) waitBeforeRetry(failed retry) {
 	}
 	if !w.hasWaited() {
 		w.start = time.Now()
+	}
+	if failed.route != nil {
+		w.firstCell = cmp.Or(w.firstCell, failed.route.Cell)
+	} else if failed.reason == retryUnavailable && failed.cell != "" {
+		w.router.failedCatalogCell.Store(&failed.cell)
 	}
 	w.retryCount++
 	w.lastRetry = failed

@@ -21,6 +21,9 @@ const (
 
 var sequenceReadPattern = regexp.MustCompile(`(?i)\b(currval|lastval)\b`)
 
+// rowSourcePattern matches code that can take the name of a setting from a row, which no argument or constant shows.
+var rowSourcePattern = regexp.MustCompile(`(?i)\b(from|fetch|table)\b`)
+
 // codeSummary is what the router knows about the functions, views and policies of a cell.
 type codeSummary struct {
 	// digest is empty if the code could not be read.
@@ -56,7 +59,7 @@ type CallEffects struct {
 	ChangesProcess bool
 	// ReadsSequenceState includes SQL that the function does not show.
 	ReadsSequenceState bool
-	// Flags is a subset of FlagNotifies and FlagTakesAdvisoryLock.
+	// Flags is a subset of FlagNotifies, FlagTakesAdvisoryLock and FlagHidesSettingName.
 	Flags sqlscan.Flags
 }
 
@@ -68,6 +71,9 @@ func newCallEffects(code string, scanned sqlscan.Statement) CallEffects {
 	}
 	if scanned.Flags.Has(sqlscan.FlagHidesSettingName | sqlscan.FlagRunsDynamicSQL) {
 		effects.NamePrefixes = append(sqlscan.ListSettingPrefixes(code), "")
+	}
+	if rowSourcePattern.MatchString(code) {
+		effects.Flags |= scanned.Flags & sqlscan.FlagHidesSettingName
 	}
 	return effects
 }

@@ -25,8 +25,10 @@ const (
 	limitReplaySQL = `SET LOCAL statement_timeout = 500; SET LOCAL lock_timeout = 10; SET LOCAL max_parallel_workers_per_gather = 0;
 		SET LOCAL log_parameter_max_length_on_error = 0`
 	// endReplaySQL also releases a lock that a function has taken although it is declared STABLE.
-	endReplaySQL         = "ROLLBACK; SELECT pg_catalog.pg_advisory_unlock_all()"
-	volatileFunctionsSQL = "SELECT proname FROM pg_catalog.pg_proc WHERE provolatile OPERATOR(pg_catalog.=) 'v'"
+	endReplaySQL = "ROLLBACK; SELECT pg_catalog.pg_advisory_unlock_all()"
+	// volatileFunctionsSQL includes the application's STABLE functions, which can call volatile ones.
+	volatileFunctionsSQL = `SELECT proname FROM pg_catalog.pg_proc JOIN pg_catalog.pg_namespace n ON n.oid OPERATOR(pg_catalog.=) pronamespace
+		WHERE provolatile OPERATOR(pg_catalog.=) 'v' OR provolatile OPERATOR(pg_catalog.=) 's' AND nspname OPERATOR(pg_catalog.<>) ALL ('{pg_catalog, cellshift}')`
 	// maxReplayedRowCount bounds the rows that the router receives and discards.
 	maxReplayedRowCount = 100
 	// maxFleetReplayCount is the mean number of reads that all routers together repeat at once for one tenant and role.

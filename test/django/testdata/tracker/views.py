@@ -15,6 +15,10 @@ class TenantMiddleware:
 
     def __init__(self, get_response):
         self.get_response = get_response
+        from inspect import unwrap
+        from django.contrib.postgres import signals
+        # These cache OIDs for the whole process, and each cell has its own.
+        signals.get_hstore_oids, signals.get_citext_oids = unwrap(signals.get_hstore_oids), unwrap(signals.get_citext_oids)
 
     def __call__(self, request):
         database = settings.DATABASES["default"]
