@@ -90,6 +90,7 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 	if !authority.IsReplication(record) {
 		job.Action = &cellshiftv1.Job_Cleanup{Cleanup: &cellshiftv1.Cleanup{
 			DeleteRows: tenant.IsDeletingRows(), EndExport: true, RequiresOwner: record.GetKind() == authorityv1.JobKind_JOB_KIND_PURGE,
+			SourcePrimaryHosts: s.store.FleetStatus.Get().GetCells()[record.GetSource()].GetPrimaryHosts(),
 		}}
 		return job
 	}
@@ -105,6 +106,7 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 		replication.CancelWritersAfterMs = move.GetOptions().GetCancelWritersAfterMs()
 		replication.IsRevert = tenant.IsReverting()
 		replication.SourcePrimaryHosts = s.store.FleetStatus.Get().GetCells()[record.GetSource()].GetPrimaryHosts()
+		replication.TargetPrimaryHosts = s.store.FleetStatus.Get().GetCells()[record.GetTarget()].GetPrimaryHosts()
 		replication.ChecksCapacity = s.store.Cells.Get(record.GetTarget()).GetCapacityBytes() > 0
 		// The admission has already resolved ISOLATE, so any collision that remains fails the move.
 		if policy := move.GetOptions().GetOnCollision(); policy == cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP && !tenant.IsReverting() {

@@ -30,11 +30,34 @@ func (job *job) cleanUp(ctx context.Context, current *assignment) error {
 	if exportErr != nil && current.GetCleanup().GetRequiresOwner() {
 		return fmt.Errorf("the old copy is kept until cell %s confirms that it owns the tenant: %w", current.GetSource().GetName(), exportErr)
 	}
+	if current.GetCleanup().GetRequiresOwner() {
+		if err := checkOwnerStandbys(ctx, current); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(exportErr, job.endImport(ctx, current)); err != nil || !current.GetCleanup().GetEndExport() {
 		return err
 	}
 	// By now the replication job's reader has disconnected.
 	return job.endExport(ctx, domain.DSN(current.GetSource().GetDsn()), true)
+}
+
+// checkOwnerStandbys fails unless every standby in the owner's DSN has the tenant. A promotion of any other would leave the old copy as the only one.
+func checkOwnerStandbys(ctx context.Context, current *assignment) error {
+	name, dsn := current.GetSource().GetName(), domain.DSN(current.GetSource().GetDsn())
+	ctx, cancel := context.WithTimeout(ctx, cells.HealthTimeout)
+	defer cancel()
+	conn, err := pg.Connect(ctx, dsn)
+	if err != nil {
+		return err
+	}
+	defer pg.Close(conn)
+	address, err := pg.FindHostWithoutCommits(ctx, conn, dsn, current.GetCleanup().GetSourcePrimaryHosts(), true)
+	if err != nil || address == "" {
+		return err
+	}
+	return fmt.Errorf("the old copy is kept until host %s of cell %s confirms that it has received the tenant; "+
+		"if it will not be promoted, run `cellshift cell add %[2]s` with a DSN that omits it", address, name)
 }
 
 func (job *job) endExport(ctx context.Context, dsn domain.DSN, releasesLog bool) error {

@@ -3,6 +3,7 @@ package pg
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -44,13 +45,26 @@ func FindLaggingStandby(ctx context.Context, dsn domain.DSN, position string) (s
 // position, or "". A host that refuses or closes the connection, or whose server is starting or stopping, does not run.
 // One of primaryHosts, which were a primary when they last answered, is no standby unless it says so.
 func FindUninformedHost(ctx context.Context, dsn domain.DSN, position string, primaryHosts []string) (string, error) {
+	return findHostBefore(ctx, dsn, position, primaryHosts, false)
+}
+
+// FindHostWithoutCommits is FindUninformedHost for everything that primary has flushed. With includesStopped, a host that does not run counts too.
+func FindHostWithoutCommits(ctx context.Context, primary Querier, dsn domain.DSN, primaryHosts []string, includesStopped bool) (string, error) {
+	var position string
+	if err := primary.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&position); err != nil {
+		return "", fmt.Errorf("read the primary's WAL position: %w", err)
+	}
+	return findHostBefore(ctx, dsn, position, primaryHosts, includesStopped)
+}
+
+func findHostBefore(ctx context.Context, dsn domain.DSN, position string, primaryHosts []string, includesStopped bool) (string, error) {
 	return findHostConfig(dsn, func(address string, host *pgx.ConnConfig) bool {
 		if slices.Contains(primaryHosts, address) && !checkHost(ctx, host, isStandby) {
 			return false
 		}
 		conn, err := connectToAnyServer(ctx, host)
 		if err != nil {
-			return !HasCode(err, pgerrcode.CannotConnectNow) &&
+			return includesStopped || !HasCode(err, pgerrcode.CannotConnectNow) &&
 				!slices.ContainsFunc([]error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.ENOENT, io.EOF, io.ErrUnexpectedEOF}, func(cause error) bool { return errors.Is(err, cause) })
 		}
 		defer Close(conn)

@@ -600,6 +600,7 @@ type Replication struct {
 	ChecksCapacity bool `protobuf:"varint,71,opt,name=checks_capacity,json=checksCapacity,proto3" json:"checks_capacity,omitempty"`
 	// The source's hosts that were a primary when they last answered. One that is silent has failed, and is no standby.
 	SourcePrimaryHosts []string `protobuf:"bytes,90,rep,name=source_primary_hosts,json=sourcePrimaryHosts,proto3" json:"source_primary_hosts,omitempty"`
+	TargetPrimaryHosts []string `protobuf:"bytes,91,rep,name=target_primary_hosts,json=targetPrimaryHosts,proto3" json:"target_primary_hosts,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -714,6 +715,13 @@ func (x *Replication) GetChecksCapacity() bool {
 func (x *Replication) GetSourcePrimaryHosts() []string {
 	if x != nil {
 		return x.SourcePrimaryHosts
+	}
+	return nil
+}
+
+func (x *Replication) GetTargetPrimaryHosts() []string {
+	if x != nil {
+		return x.TargetPrimaryHosts
 	}
 	return nil
 }
@@ -916,8 +924,10 @@ type Cleanup struct {
 	EndExport bool `protobuf:"varint,2,opt,name=end_export,json=endExport,proto3" json:"end_export,omitempty"`
 	// Nothing is deleted until the source has confirmed that it owns the tenant.
 	RequiresOwner bool `protobuf:"varint,3,opt,name=requires_owner,json=requiresOwner,proto3" json:"requires_owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in Replication.
+	SourcePrimaryHosts []string `protobuf:"bytes,90,rep,name=source_primary_hosts,json=sourcePrimaryHosts,proto3" json:"source_primary_hosts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Cleanup) Reset() {
@@ -969,6 +979,13 @@ func (x *Cleanup) GetRequiresOwner() bool {
 		return x.RequiresOwner
 	}
 	return false
+}
+
+func (x *Cleanup) GetSourcePrimaryHosts() []string {
+	if x != nil {
+		return x.SourcePrimaryHosts
+	}
+	return nil
 }
 
 // Planning runs the preflight checks and changes nothing.
@@ -3542,7 +3559,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\acleanup\x18\n" +
 	" \x01(\v2\x15.cellshift.v1.CleanupH\x00R\acleanup\x124\n" +
 	"\bplanning\x18\v \x01(\v2\x16.cellshift.v1.PlanningH\x00R\bplanningB\b\n" +
-	"\x06action\"\xc8\x04\n" +
+	"\x06action\"\xfa\x04\n" +
 	"\vReplication\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12'\n" +
 	"\x0fcutover_allowed\x18\x02 \x01(\bR\x0ecutoverAllowed\x121\n" +
@@ -3557,7 +3574,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\tmax_pause\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x125\n" +
 	"\x17cancel_writers_after_ms\x182 \x01(\x03R\x14cancelWritersAfterMs\x12'\n" +
 	"\x0fchecks_capacity\x18G \x01(\bR\x0echecksCapacity\x120\n" +
-	"\x14source_primary_hosts\x18Z \x03(\tR\x12sourcePrimaryHosts\"\xbd\x03\n" +
+	"\x14source_primary_hosts\x18Z \x03(\tR\x12sourcePrimaryHosts\x120\n" +
+	"\x14target_primary_hosts\x18[ \x03(\tR\x12targetPrimaryHosts\"\xbd\x03\n" +
 	"\tCopyAudit\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x122\n" +
@@ -3573,13 +3591,14 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x0elost_ledger_id\x18\v \x01(\tR\flostLedgerId\x12;\n" +
 	"\vrestoration\x18\f \x01(\v2\x19.cellshift.v1.RestorationR\vrestoration\"+\n" +
 	"\vRestoration\x12\x1c\n" +
-	"\tconfirmed\x18\x01 \x03(\tR\tconfirmed\"p\n" +
+	"\tconfirmed\x18\x01 \x03(\tR\tconfirmed\"\xa2\x01\n" +
 	"\aCleanup\x12\x1f\n" +
 	"\vdelete_rows\x18\x01 \x01(\bR\n" +
 	"deleteRows\x12\x1d\n" +
 	"\n" +
 	"end_export\x18\x02 \x01(\bR\tendExport\x12%\n" +
-	"\x0erequires_owner\x18\x03 \x01(\bR\rrequiresOwner\"L\n" +
+	"\x0erequires_owner\x18\x03 \x01(\bR\rrequiresOwner\x120\n" +
+	"\x14source_primary_hosts\x18Z \x03(\tR\x12sourcePrimaryHosts\"L\n" +
 	"\bPlanning\x12@\n" +
 	"\fon_collision\x18\x01 \x01(\x0e2\x1d.cellshift.v1.CollisionPolicyR\vonCollision\"\xb7\x01\n" +
 	"\rTableProgress\x12\x14\n" +

@@ -232,6 +232,9 @@ func (t Tenant) ForgetCell(cell string, isReachable bool) error {
 			if cutover.GetDecision() == authorityv1.Decision_DECISION_UNSPECIFIED {
 				return NewError(ErrTryLater, "tenant %q is in a cutover", t.Key)
 			}
+			if t.Job.GetTarget() == cell {
+				t.RollBackCutover(cutover.GetAttempt()) // The sealed source has the only copy that remains.
+			}
 			t.CompleteCutover(cutover.GetAttempt(), Completion{})
 		}
 		t.DropJob(fmt.Sprintf("cell %s was removed", cell))

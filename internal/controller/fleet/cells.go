@@ -146,6 +146,9 @@ func (f *Fleet) recordCell(ctx context.Context, s session, schema *tenancy.Schem
 	}
 	// For a ready cell the call only replaces the DSN, which a duplicate must not prevent.
 	if f.store.Cells.Get(s.name).GetState() != authorityv1.CellState_CELL_STATE_READY {
+		if err := f.checkFirstCellRules(ctx, s, schema); err != nil {
+			return err
+		}
 		if err := f.checkUniqueKeys(ctx, s, schema, isInstalled); err != nil {
 			return err
 		}
@@ -172,6 +175,9 @@ func (f *Fleet) setUpCell(ctx context.Context, s session, dsn domain.DSN) error 
 		return err
 	}
 	if _, err := f.reconcileCell(ctx, s); err != nil && !errors.Is(err, errInconsistent) {
+		return err
+	}
+	if err := f.adoptForeignCounters(ctx, s); err != nil {
 		return err
 	}
 	if err := f.claimRootRows(ctx, s, schema); err != nil {

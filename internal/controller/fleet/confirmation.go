@@ -27,6 +27,13 @@ func (f *Fleet) confirmServer(ctx context.Context, s session) error {
 			return fmt.Errorf("tenant %q has left, and is not sealed yet", row.Tenant)
 		}
 	}
+	// The fence admits a key without a row as a sign-up, so a tenant whose arrival is lost needs a row that refuses it.
+	lostArrivals := slices.DeleteFunc(f.listMissingArrivals(s.name, rows), func(row fence.Status) bool {
+		return f.store.GetTenant(row.Tenant).GetCommittedAttempt() == 0
+	})
+	if err := fence.Register(ctx, s.Conn, lostArrivals); err != nil {
+		return err
+	}
 	if err := fence.ConfirmServer(ctx, s.Conn); err != nil || !cellrole.IsCellRole(s.Conn) {
 		return err
 	}

@@ -93,15 +93,13 @@ func (f *Fleet) useCell(ctx context.Context, name string, work func(session) err
 	if record == nil {
 		return newCellNotFoundError(name)
 	}
-	hasConnected := false
-	err := useRecord(ctx, name, record, func(s session) error {
-		hasConnected = true
-		return work(s)
-	})
-	if !hasConnected && pg.HasCode(err, pgerrcode.TooManyConnections) {
+	s, err := f.openCellSession(ctx, name, GetSessionDSN(record))
+	if pg.HasCode(err, pgerrcode.TooManyConnections) {
 		return f.useStandingSession(ctx, name, err, work)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return runAndClose(s, work)
 }
 
 // useRecord is useCell for a record that may not be the stored one.
@@ -110,9 +108,18 @@ func useRecord(ctx context.Context, name string, record *authorityv1.Cell, work 
 	if err != nil {
 		return err
 	}
+	return runAndClose(s, func(s session) error {
+		if err := checkNotOtherCell(ctx, s, record); err != nil {
+			return err
+		}
+		return work(s)
+	})
+}
+
+func runAndClose(s session, work func(session) error) error {
 	defer pg.Close(s.Conn)
 	if err := work(s); err != nil {
-		return fmt.Errorf("cell %s: %w", name, err)
+		return fmt.Errorf("cell %s: %w", s.name, err)
 	}
 	return nil
 }

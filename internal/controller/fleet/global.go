@@ -73,7 +73,7 @@ func (f *Fleet) checkNotHome(name string) error {
 
 // openMember binds config to a registered cell. The caller must close the connection of a member that has one.
 func (f *Fleet) openMember(ctx context.Context, name domain.CellName, config *tenancy.Config) (member global.Member, err error) {
-	s, err := openSession(ctx, string(name), GetSessionDSN(f.store.Cells.Get(string(name))))
+	s, err := f.openCellSession(ctx, string(name), GetSessionDSN(f.store.Cells.Get(string(name))))
 	if err != nil {
 		return member, err
 	}

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const identitySQL = `SELECT (pg_control_system()).system_identifier || '/' || oid, extract(epoch FROM pg_postmaster_start_time())::text
@@ -44,7 +48,7 @@ func (f *Fleet) readRegisteredIdentity(ctx context.Context, name string) (identi
 }
 
 // readUniqueIdentity fails if the database is registered under another name, or if it is
-// a restored dump of cell s.name, whose registered database still accepts connections.
+// a copy of cell s.name, whose registered database still accepts connections.
 func (f *Fleet) readUniqueIdentity(ctx context.Context, s session) (databaseIdentity, error) {
 	identity, err := readDatabaseIdentity(ctx, s)
 	if err != nil {
@@ -60,7 +64,7 @@ func (f *Fleet) readUniqueIdentity(ctx context.Context, s session) (databaseIden
 		case name == s.name && errors.Is(err, ErrUnreachable):
 		case err != nil:
 			return identity, fmt.Errorf("compare the database with a cell of which it may be a copy: %w", err)
-		case name == s.name && !isSameID:
+		case name == s.name && (!isSameID || registered.serverStartTime != identity.serverStartTime):
 			return identity, authority.NewError(authority.ErrInvalidState,
 				"this database is a copy of cell %s, whose registered database still accepts connections and may have newer writes: stop that one first", name)
 		case name != s.name && isSameID && registered.serverStartTime == identity.serverStartTime:
@@ -68,4 +72,60 @@ func (f *Fleet) readUniqueIdentity(ctx context.Context, s session) (databaseIden
 		}
 	}
 	return identity, nil
+}
+
+// pg_restore creates constraints after it has loaded the rows, and publications after the triggers.
+const restoreProgressSQL = `SELECT to_regnamespace('cellshift') IS NULL OR to_regclass('cellshift.ownership_pkey') IS NOT NULL,
+	EXISTS (SELECT FROM pg_publication WHERE pubname = $1)`
+
+// openCellSession is openSession for a registered cell. An address can lead to any database, so nothing is written before checkCellDatabase.
+func (f *Fleet) openCellSession(ctx context.Context, name string, dsn domain.DSN, adjustments ...func(*pgconn.Config)) (session, error) {
+	s, err := openSession(ctx, name, dsn, adjustments...)
+	if err != nil {
+		return s, err
+	}
+	if err := checkCellDatabase(ctx, s, f.store.Cells.Get(name)); err != nil {
+		pg.Close(s.Conn)
+		return session{}, err
+	}
+	return s, nil
+}
+
+// checkCellDatabase returns ErrUnreachable unless s is a session on the complete database of record. A cell that is not ready has no saved identity.
+func checkCellDatabase(ctx context.Context, s session, record *authorityv1.Cell) error {
+	if record.GetState() != authorityv1.CellState_CELL_STATE_READY {
+		return nil
+	}
+	identity, err := readDatabaseIdentity(ctx, s)
+	if err != nil {
+		return err
+	}
+	if identity.namesOtherCell(s.name) || !identity.matchesCell(s.name, record.GetIdentity()) {
+		return newWrongDatabaseError(s.name, identity)
+	}
+	var hasConstraints, hasPublication bool
+	if err := s.QueryRow(ctx, restoreProgressSQL, fence.Publication).Scan(&hasConstraints, &hasPublication); err != nil {
+		return fmt.Errorf("check schema cellshift: %w", err)
+	}
+	if !hasConstraints || !hasPublication && identity.physicalID != record.GetIdentity() {
+		return fmt.Errorf("cell %s is %w: its database is a partly restored dump; if the restore has ended, repeat `cellshift cell add`", s.name, ErrUnreachable)
+	}
+	return nil
+}
+
+// checkNotOtherCell is checkCellDatabase for a record that can be older than the cell's removal, or than a new name of its database.
+func checkNotOtherCell(ctx context.Context, s session, record *authorityv1.Cell) error {
+	identity, err := readDatabaseIdentity(ctx, s)
+	if err == nil && identity.namesOtherCell(s.name) && identity.physicalID != record.GetIdentity() {
+		return newWrongDatabaseError(s.name, identity)
+	}
+	return err
+}
+
+func (identity databaseIdentity) namesOtherCell(name string) bool {
+	return identity.saved.Name != "" && identity.saved.Name != domain.CellName(name)
+}
+
+func newWrongDatabaseError(name string, identity databaseIdentity) error {
+	return fmt.Errorf("cell %s is %w: its DSN leads to another database, with ID %s and the saved cell name %q", name, ErrUnreachable, identity.physicalID, identity.saved.Name)
 }

@@ -101,6 +101,9 @@ func (f *Fleet) installFence(ctx context.Context, s session) (schema *tenancy.Sc
 		if err := global.Install(ctx, s.Conn, schema, domain.CellName(s.name)); err != nil {
 			return err
 		}
+		if err := f.saveTenancyFile(ctx, s); err != nil {
+			return err
+		}
 		entry, err := f.store.Cells.Read(ctx, s.name)
 		if err != nil {
 			return err

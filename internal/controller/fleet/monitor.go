@@ -101,7 +101,7 @@ func (f *Fleet) startMonitor(ctx context.Context, name string, dsn domain.DSN, w
 func (m *monitor) keepSession(ctx context.Context, loop func(context.Context, session)) {
 	for ; ctx.Err() == nil; authority.Sleep(ctx, reconnectDelay) {
 		connectContext, cancel := context.WithTimeout(ctx, checkTimeout)
-		s, err := openSession(connectContext, m.name, m.dsn)
+		s, err := m.fleet.openCellSession(connectContext, m.name, m.dsn)
 		cancel()
 		m.updateStatus(func(status *authorityv1.CellStatus) { status.Reachable = err == nil })
 		m.reportStep(ctx, "connect", err)
@@ -278,7 +278,7 @@ func (m *monitor) getStatus() *authorityv1.CellStatus {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	status := proto.CloneOf(m.status)
-	for _, step := range []string{"connect", "reconcile", "register", "slot", "global", "sequences", "statistics", "superuser"} {
+	for _, step := range []string{"connect", "reconcile", "confirm", "register", "slot", "global", "sequences", "statistics", "superuser"} {
 		status.Error = cmp.Or(status.GetError(), m.failures[step])
 	}
 	return status

@@ -38,6 +38,7 @@ const (
 	// correctionReleaseCopy creates the cleanup job for which an ended import has waited.
 	correctionReleaseCopy correction = "release copy"
 	// correctionFenceDuplicate ends the writes on a cell that has registered the owner's key at the owner's epoch.
+	// claimRootRows then records the duplicate, if the cell has a root row.
 	correctionFenceDuplicate correction = "fence duplicate"
 	// correctionSealOutdated stops an owner that was restored to a time before the tenant last left it.
 	correctionSealOutdated correction = "seal outdated"
@@ -88,6 +89,8 @@ func getOwnerCorrection(row fence.Status, tenant authority.Tenant) correction {
 		return correctionConfirmTimeline
 	case isCurrent && row.State == fence.StateExporting && tenant.GetJob() == nil:
 		return correctionEndExport
+	case tenant.GetCutover() != nil && tenant.GetJob().GetTarget() == tenant.GetCell() && isOwning(row) && int64(row.Epoch) < tenant.GetJob().GetEpoch():
+		return correctionSealOutdated
 	case tenant.GetCutover() != nil:
 		return correctionWait
 	case isCurrent && isOwning(row):
@@ -159,6 +162,17 @@ func (f *Fleet) listMissingArrivals(name string, rows []fence.Status) (missing [
 		}
 	}
 	return missing
+}
+
+// adoptForeignCounters raises the counters above those that a purge or an abort under a lost authority has left on the cell.
+func (f *Fleet) adoptForeignCounters(ctx context.Context, s session) error {
+	rows, err := fence.ListStatuses(ctx, s, fence.StateForeign)
+	if err != nil {
+		return err
+	}
+	return f.adoptRows(ctx, s.name, slices.DeleteFunc(rows, func(row fence.Status) bool {
+		return getCorrection(s.name, row, f.store.GetTenant(row.Tenant)) != correctionAdopt
+	}))
 }
 
 // adoptRows needs no second read of the rows: they are older than each record that it changes.
@@ -242,8 +256,6 @@ func recordCorrection(step correction, name string, tenant authority.Tenant) {
 		}
 	case correctionReleaseCopy:
 		tenant.ReleaseCopy(name)
-	case correctionFenceDuplicate:
-		tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, name, true)
 	default:
 	}
 }

@@ -110,7 +110,12 @@ func (f *Fleet) checkRemovable(ctx context.Context, name string, access *authori
 	}
 	err = restoreRole(ctx, name, access)
 	if err == nil {
-		err = useRecord(ctx, name, access, func(s session) error { return fence.CheckUninstallable(ctx, s) })
+		err = useRecord(ctx, name, access, func(s session) error {
+			if err := fence.CheckUninstallable(ctx, s); err != nil || force {
+				return err
+			}
+			return checkNoCopies(ctx, s)
+		})
 	}
 	switch {
 	case pg.HasCode(err, pgerrcode.DependentObjectsStillExist):
@@ -148,7 +153,7 @@ func checkUnused(name string, references []authority.Tenant) error {
 		switch {
 		case authority.IsActive(tenant.Move) && tenant.IsUsingCell(name):
 			causes = append(causes, fmt.Sprintf("tenant %q is moving (wait, or run `cellshift move abort`)", tenant.Key))
-		case tenant.IsUsingCell(name), tenant.Cell != "" && slices.Contains(tenant.RetainedCells, name):
+		case tenant.IsUsingCell(name), slices.Contains(tenant.RetainedCells, name), tenant.Cell == name && len(tenant.RetainedCells) > 0:
 			causes = append(causes, fmt.Sprintf("tenant %q has an old copy that depends on the fence (run `cellshift move purge`)", tenant.Key))
 		}
 	}
@@ -158,4 +163,18 @@ func checkUnused(name string, references []authority.Tenant) error {
 			name, len(causes), strings.Join(causes[:min(len(causes), maxExamples)], "; "))
 	}
 	return nil
+}
+
+// checkNoCopies fails if the cell fences a copy. The authority can lack its record, and without the fence nothing tells it from the owner's rows.
+func checkNoCopies(ctx context.Context, s session) error {
+	copies, err := fence.ListStatuses(ctx, s, fence.StateSealed, fence.StateImporting)
+	switch {
+	case pg.HasCode(err, pgerrcode.UndefinedTable):
+		return nil
+	case err != nil || len(copies) == 0:
+		return err
+	}
+	return authority.NewError(authority.ErrInvalidState,
+		"tenant %q has an old copy that depends on the fence (%d copies in all), and --force is not given: add its owner's cell if that is missing, and run `cellshift move purge`",
+		copies[0].Tenant, len(copies))
 }

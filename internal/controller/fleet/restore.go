@@ -18,7 +18,6 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // evidence is what the cells record about one tenant.
@@ -43,6 +42,13 @@ func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup) (*cells
 	r := &restoration{backup: backup, evidence: map[domain.TenantKey]*evidence{}}
 	if err := r.collectEvidence(ctx); err != nil {
 		return nil, fmt.Errorf("read every cell's fence: %w", err)
+	}
+	applied, err := f.store.Tenancy.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.selectTenancyFile(ctx, applied.Value.GetContent()); err != nil {
+		return nil, err
 	}
 	if err := r.recordShares(ctx); err != nil {
 		return nil, fmt.Errorf("read every cell's sequence shares: %w", err)
@@ -113,21 +119,22 @@ func (r *restoration) collectEvidence(ctx context.Context) error {
 
 // recordShares adds the ranges granted since the backup to its ledger, so that none is granted again.
 func (r *restoration) recordShares(ctx context.Context) error {
+	return r.useReadyCells(ctx, func(s session) error {
+		schema, err := loadFileSchema(ctx, s, r.backup.GetTenancy().GetContent())
+		if err != nil {
+			return err
+		}
+		return idrange.RecordShares(ctx, r, domain.CellName(s.name), GetSessionDSN(r.backup.GetCells()[s.name]), schema)
+	})
+}
+
+// useReadyCells runs work on one ready cell of the backup after another, until it fails.
+func (r *restoration) useReadyCells(ctx context.Context, work func(session) error) error {
 	for name, record := range r.backup.GetCells() {
 		if record.GetState() != authorityv1.CellState_CELL_STATE_READY {
 			continue
 		}
-		if err := r.useCell(ctx, name, func(s session) error {
-			config, err := tenancy.Parse(r.backup.GetTenancy().GetContent())
-			if err != nil {
-				return err
-			}
-			schema, err := tenancy.LoadSchema(ctx, s, config)
-			if err != nil {
-				return fmt.Errorf("the backup's tenancy file does not match cell %s: %w", name, err)
-			}
-			return idrange.RecordShares(ctx, r, domain.CellName(name), GetSessionDSN(record), schema)
-		}); err != nil {
+		if err := r.useCell(ctx, name, work); err != nil {
 			return err
 		}
 	}
@@ -211,7 +218,27 @@ func (r *restoration) finishRollback(ctx context.Context, tenant authority.Tenan
 	})
 }
 
-// finishCutover commits an attempt whose source is sealed and whose target is drained. The lost
+// rollBackIncompleteAttempt reinstates the sealed source of an attempt whose target lacks the steps that follow the drain.
+func (r *restoration) rollBackIncompleteAttempt(ctx context.Context, tenant authority.Tenant, known *evidence, sourceName string) (isIncomplete bool, err error) {
+	source := known.rows[sourceName]
+	if err := r.useCell(ctx, string(source.Owner), func(s session) (err error) {
+		isIncomplete, err = fence.HasPendingSteps(ctx, s.Conn, tenant.Key, source.Attempt)
+		return err
+	}); err != nil || !isIncomplete {
+		return false, err
+	}
+	return true, r.useCell(ctx, sourceName, func(s session) (err error) {
+		// The epoch exceeds that of a commit, because a failover of the target can have lost the end of the steps.
+		if err := fence.Reinstate(ctx, s.Conn, tenant.Key, source.Epoch, source.Attempt); err != nil {
+			return err
+		}
+		tenant.Adopt(sourceName, int64(source.Epoch)+2, int64(source.Attempt))
+		known.rows[sourceName], err = fence.GetStatus(ctx, s, tenant.Key)
+		return err
+	})
+}
+
+// finishCutover commits an attempt whose source is sealed and whose target is complete. The lost
 // authority may have committed it, and routers may have seen that, so it must not be aborted.
 func (r *restoration) finishCutover(ctx context.Context, tenant authority.Tenant, known *evidence) error {
 	for sourceName, source := range known.rows {
@@ -225,6 +252,11 @@ func (r *restoration) finishCutover(ctx context.Context, tenant authority.Tenant
 			source.Attempt == target.Attempt && source.Generation == target.Generation
 		if !isUndecided && source.Epoch != target.Epoch+1 {
 			continue
+		}
+		if isUndecided {
+			if isIncomplete, err := r.rollBackIncompleteAttempt(ctx, tenant, known, sourceName); err != nil || isIncomplete {
+				return err
+			}
 		}
 		// This fails if a delayed Unseal has arrived, and makes any later one fail.
 		lease := fence.Lease{Tenant: tenant.Key, Epoch: target.Epoch + 1, Generation: domain.Generation(tenant.Generation)}

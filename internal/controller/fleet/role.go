@@ -150,6 +150,9 @@ func needsRoleRepair(record *authorityv1.Cell, cause error) bool {
 // repairRole undoes a failover, a restore or a statement that has changed the role of a registered cell.
 func (f *Fleet) repairRole(ctx context.Context, name string) error {
 	return useSuperuser(ctx, name, f.store.Cells.Get(name), func(admin session) error {
+		if err := checkCellDatabase(ctx, admin, f.store.Cells.Get(name)); err != nil {
+			return err
+		}
 		return lockInstallation(ctx, admin, func() error { return f.installRole(ctx, admin) })
 	})
 }
@@ -163,6 +166,9 @@ func useSuperuser(ctx context.Context, name string, record *authorityv1.Cell, wo
 	defer pg.Close(admin.Conn)
 	if !cellrole.IsSuperuser(admin.Conn) {
 		return nil
+	}
+	if err := checkNotOtherCell(ctx, admin, record); err != nil {
+		return err
 	}
 	return work(admin)
 }

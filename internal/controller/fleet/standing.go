@@ -80,7 +80,7 @@ func (f *Fleet) keepStandingSession(ctx context.Context, name string) {
 		if record == nil {
 			continue
 		}
-		next, err := openSession(ctx, name, GetSessionDSN(record), keepAfterCancellation)
+		next, err := f.openCellSession(ctx, name, GetSessionDSN(record), keepAfterCancellation)
 		if err != nil {
 			slog.Debug("cannot open the session for recoveries", "cell", name, "error", err)
 			continue

@@ -36,7 +36,7 @@ func (m *monitor) runTargetSlotLoop(ctx context.Context) {
 func (m *monitor) maintainIdleSlot(ctx context.Context) error {
 	connectContext, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	s, err := openSession(connectContext, m.name, m.dsn)
+	s, err := m.fleet.openCellSession(connectContext, m.name, m.dsn)
 	if err != nil {
 		return err
 	}

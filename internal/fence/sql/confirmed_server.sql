@@ -13,7 +13,19 @@ BEGIN
         NULL;
     END;
     RETURN ROW(true, (SELECT (pg_control_system()).system_identifier || '/' || oid FROM pg_database WHERE datname = current_database()),
-        cellshift.get_timeline(), directory_time, pg_postmaster_start_time());
+        cellshift.get_timeline(), directory_time, pg_postmaster_start_time(), to_regclass('cellshift.ownership')::oid);
+END $$;
+
+-- Whether a server in recovery has reached its primary's position since it started. A recovery from an archive has not.
+CREATE OR REPLACE FUNCTION cellshift.has_reached_primary() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF pg_last_xact_replay_timestamp() > pg_postmaster_start_time() THEN
+        RETURN true;
+    END IF;
+    RETURN coalesce((pg_stat_get_wal_receiver()).latest_end_lsn <= pg_last_wal_replay_lsn(), false);
+EXCEPTION WHEN feature_not_supported OR undefined_function OR internal_error THEN
+    RETURN true; -- A managed service whose replicas share the primary's storage lacks these functions.
 END $$;
 
 -- Returns true, or raises a refusal. It is IMMUTABLE so that the planner evaluates it: no plan outlives its server, and a plan that fails is not cached.
@@ -25,13 +37,15 @@ DECLARE
     difference text;
 BEGIN
     SELECT * INTO confirmed FROM cellshift.confirmed_server;
-    IF NOT FOUND OR pg_is_in_recovery() THEN
-        RETURN true;
-    END IF;
     actual := cellshift.describe_server();
     difference := CASE
+        -- pg_restore creates constraints after it has loaded all rows.
+        WHEN to_regclass('cellshift.ownership_pkey') IS NULL THEN 'table cellshift.ownership'
+        WHEN confirmed.singleton IS NULL THEN NULL
+        WHEN pg_is_in_recovery() AND NOT cellshift.has_reached_primary() THEN 'recovery state'
         WHEN actual.database_id <> confirmed.database_id THEN 'system identifier or database OID'
-        WHEN actual.start_time = confirmed.start_time THEN NULL
+        WHEN actual.ownership_oid <> confirmed.ownership_oid THEN 'table cellshift.ownership'
+        WHEN pg_is_in_recovery() OR actual.start_time = confirmed.start_time THEN NULL
         -- A promoted standby has replayed a commit that was made while it ran. A recovery from an archive has not.
         WHEN pg_last_xact_replay_timestamp() > actual.start_time THEN NULL
         WHEN actual.timeline <> confirmed.timeline THEN 'timeline'

@@ -92,8 +92,12 @@ func (cutover *Cutover) sealSource(ctx context.Context, signal fence.FreezeSigna
 			})
 		})
 		recordErr := runStep("drain-record", new(float64), func() error {
+			statements := final.Round.GetDrainSQL(cutover.Lease.Tenant, previous)
+			if len(cutover.SealedSteps) > 0 {
+				statements = append(statements, fence.FormatPendingSteps(cutover.Lease.Tenant, cutover.attempt))
+			}
 			return ledger.ClassifyError(fence.MarkDrainedAfter(drainContext, cutover.Target, cutover.Lease, cutover.attempt,
-				cutover.Limits.getStandbyTimeout(), final.Transfers, final.Round.GetDrainSQL(cutover.Lease.Tenant, previous)...))
+				cutover.Limits.getStandbyTimeout(), final.Transfers, statements...))
 		})
 		if recordErr != nil {
 			endRound() // The source must not stay sealed while a transfer is repeated.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
 )
 
 // SealedStep is work of an attempt that needs the sealed source and the complete target.
@@ -16,6 +17,9 @@ type SealedStep struct {
 }
 
 func (cutover *Cutover) runSealedSteps(ctx, drainContext context.Context) error {
+	if len(cutover.SealedSteps) == 0 {
+		return nil
+	}
 	for _, step := range cutover.SealedSteps {
 		stepContext := drainContext
 		if step.HasOwnTimeout {
@@ -25,5 +29,8 @@ func (cutover *Cutover) runSealedSteps(ctx, drainContext context.Context) error 
 			return explainTimeout(stepContext, err)
 		}
 	}
-	return nil
+	// A step with its own timeout can outlast drainContext.
+	ctx, cancel := context.WithTimeout(ctx, cutover.Limits.GetDrainTimeout())
+	defer cancel()
+	return fence.ClearPendingSteps(ctx, cutover.Target, cutover.Lease.Tenant, cutover.attempt)
 }

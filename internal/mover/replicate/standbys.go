@@ -35,6 +35,14 @@ func (run *run) checkStandbys(ctx context.Context) (*waitReason, error) {
 			return reason, err
 		}
 	}
+	address, err := pg.FindHostWithoutCommits(ctx, run.target.Control, run.target.DSN, run.GetSpecification().GetTargetPrimaryHosts(), false)
+	if err != nil {
+		return nil, err
+	}
+	if address != "" {
+		return newWaitReason("host %s of %s to confirm that it has received the copy, because it would lack the tenant if promoted; "+
+			"if it will not be promoted, run `cellshift cell add %s` with a DSN that omits it", address, run.target.Name, run.target.Name), nil
+	}
 	return run.checkUninformedStandbys(ctx)
 }
 
