@@ -186,6 +186,9 @@ func (f *Fleet) setUpCell(ctx context.Context, s session, dsn domain.DSN) error 
 	if err := f.insertFenceRows(ctx, s, f.tenants.listClaims()); err != nil {
 		return err
 	}
+	if err := f.confirmServer(ctx, s); err != nil {
+		return err
+	}
 	cells := f.listDSNs()
 	cells[domain.CellName(s.name)] = dsn
 	if err := idrange.AssignShares(ctx, authority.LedgerStore{Store: f.store}, domain.CellName(s.name), cells, schema); err != nil {

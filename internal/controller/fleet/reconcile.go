@@ -38,7 +38,7 @@ const (
 	// correctionReleaseCopy creates the cleanup job for which an ended import has waited.
 	correctionReleaseCopy correction = "release copy"
 	// correctionFenceDuplicate ends the writes on a cell that has registered the owner's key at the owner's epoch.
-	// claimRootRows then records the duplicate, if the cell has a root row.
+	// It records a duplicate only if the cell has a root row.
 	correctionFenceDuplicate correction = "fence duplicate"
 	// correctionSealOutdated stops an owner that was restored to a time before the tenant last left it.
 	correctionSealOutdated correction = "seal outdated"
@@ -218,12 +218,25 @@ func (f *Fleet) reconcileTenant(ctx context.Context, s session, key domain.Tenan
 	if step == correctionNone || step == correctionWait || step == correctionAdopt {
 		return nil
 	}
+	isDuplicate := false
+	if step == correctionFenceDuplicate {
+		schema, err := f.getSchema(ctx, s)
+		if err != nil {
+			return err
+		}
+		if isDuplicate, err = hasRootRow(ctx, s, schema, key); err != nil {
+			return err
+		}
+	}
 	after, err := f.store.Tenants.Read(ctx, string(key))
 	if err != nil || after.Revision != before.Revision {
 		return err
 	}
 	tenant, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
 		recordCorrection(step, s.name, tenant)
+		if isDuplicate {
+			tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, s.name, true)
+		}
 		return nil
 	}, f.store.Tenants.NewGuard(string(key), before.Revision))
 	if err != nil || tenant.GetEpoch() != before.Value.GetEpoch() || getCorrection(s.name, row, tenant) != step {

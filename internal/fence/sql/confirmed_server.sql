@@ -67,5 +67,6 @@ CREATE OR REPLACE FUNCTION cellshift.confirm_server() RETURNS void
 LANGUAGE sql AS $$
     SELECT set_config('synchronous_commit', 'local', true);
     INSERT INTO cellshift.confirmed_server SELECT * FROM cellshift.describe_server() ON CONFLICT (singleton) DO UPDATE
-    SET database_id = excluded.database_id, timeline = excluded.timeline, directory_time = excluded.directory_time, start_time = excluded.start_time;
+    SET database_id = excluded.database_id, timeline = excluded.timeline, directory_time = excluded.directory_time, start_time = excluded.start_time,
+        ownership_oid = excluded.ownership_oid;
 $$;
