@@ -19,9 +19,10 @@ var catalogQuery string
 
 // catalogDocument is the result of catalogQuery.
 type catalogDocument struct {
-	Relations  []relationRecord
-	Columns    []columnRecord
-	Collations map[uint32]struct {
+	MajorVersion int
+	Relations    []relationRecord
+	Columns      []columnRecord
+	Collations   map[uint32]struct {
 		Schema, Name  string
 		Deterministic bool
 	}
@@ -102,13 +103,22 @@ func loadCatalog(ctx context.Context, querier pg.Querier) (*catalog, error) {
 	for _, record := range document.Columns {
 		if owner := byOID[record.Relation]; owner != nil {
 			column := document.buildColumn(record)
+			owner.majorVersion = document.MajorVersion
 			owner.Columns = append(owner.Columns, column)
 			owner.columnsByNumber[record.Number] = column
 		}
 	}
+	names := map[uint32]TableName{}
+	for _, record := range document.Relations {
+		names[record.OID] = record.getName()
+	}
 	for _, record := range document.Indexes {
-		if owner := byOID[record.Relation]; owner != nil {
+		switch owner := byOID[record.Relation]; {
+		case owner == nil:
+		case owner.OID == record.Relation:
 			owner.addIndex(record)
+		default:
+			owner.PartitionIndexes = append(owner.PartitionIndexes, PartitionIndex{UniqueIndex: record.UniqueIndex, Partition: names[record.Relation]})
 		}
 	}
 	for _, record := range document.ForeignKeys {

@@ -28,6 +28,7 @@ used_type(oid) AS (
 )
 SELECT document, set_config('search_path', previous_path, true) FROM (
     SELECT previous_path, json_build_object(
+        'MajorVersion', current_setting('server_version_num')::integer / 10000,
         'Relations', (
             SELECT json_agg(r) FROM (
                 SELECT oid::int8, nspname AS schema, relname AS name, relkind AS kind, relpersistence = 'u' AS unlogged, root::int8,
@@ -86,7 +87,8 @@ SELECT document, set_config('search_path', previous_path, true) FROM (
                     FROM generate_series(0, i.indnkeyatts - 1) k
                     LEFT JOIN LATERAL (SELECT attname, attcollation FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = i.indkey[k] OFFSET 0) a ON true
                 ) part
-                WHERE i.indrelid IN (SELECT oid FROM relation WHERE NOT relispartition) AND (i.indisunique OR i.indisexclusion) AND i.indisready AND i.indislive
+                WHERE i.indrelid IN (SELECT oid FROM relation) AND (i.indisunique OR i.indisexclusion) AND i.indisready AND i.indislive
+                    AND i.indexrelid NOT IN (SELECT inhrelid FROM pg_catalog.pg_inherits)
                 ORDER BY 2
             ) i
         ),

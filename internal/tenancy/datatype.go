@@ -143,16 +143,34 @@ func (dataType *dataType) hasPortableBinary() bool {
 }
 
 // HasLossyText reports whether the text of the column's values can parse to unequal ones.
-func (column Column) HasLossyText() bool { return column.dataType.hasLossyText() }
+func (column Column) HasLossyText() bool {
+	// The text of a tsquery omits parentheses, and that of a seg is rounded.
+	return column.dataType.containsBaseType("tsquery", "seg")
+}
 
-// hasLossyText is true for tsquery, whose text omits parentheses, for seg, whose text is rounded, and for types that contain them.
-func (dataType *dataType) hasLossyText() bool {
+// containsBaseType reports whether the type, or a part of it at any depth, is a base type with one of internalNames.
+func (dataType *dataType) containsBaseType(internalNames ...string) bool {
 	for _, part := range append(slices.Clone(dataType.attributeTypes), dataType.element) {
-		if part != nil && part.hasLossyText() {
+		if part != nil && part.containsBaseType(internalNames...) {
 			return true
 		}
 	}
-	return dataType.Kind == "b" && (dataType.InternalName == "tsquery" || dataType.InternalName == "seg")
+	return dataType.Kind == "b" && slices.Contains(internalNames, dataType.InternalName)
+}
+
+// infiniteIntervalVersion is the major version from which the extreme binary values of an interval mean infinity.
+const infiniteIntervalVersion = 17
+
+// FindTextColumn returns a stored column whose binary form does not mean the same in target, the table's counterpart on another cell.
+func (table *Table) FindTextColumn(target *Table) (Column, bool) {
+	hasIntervalChanged := (table.majorVersion < infiniteIntervalVersion) != (target.majorVersion < infiniteIntervalVersion)
+	for _, column := range table.Columns {
+		counterpart, _ := target.GetColumn(column.Name)
+		if !column.Generated && (!column.PortableBinary || !counterpart.PortableBinary || hasIntervalChanged && column.dataType.containsBaseType("interval")) {
+			return column, true
+		}
+	}
+	return Column{}, false
 }
 
 // describeDefinition returns what the type's name does not determine, or "" for a base type.

@@ -129,9 +129,12 @@ type Table struct {
 	// ForeignKeys has the constraints only, without those that reference a table with no rule.
 	ForeignKeys   []ForeignKey
 	UniqueIndexes []UniqueIndex
+	// PartitionIndexes were created on a partition, and are no part of one of UniqueIndexes.
+	PartitionIndexes []PartitionIndex
 	// These are set by Schema.ReadSizes.
 	estimatedRows, estimatedBytes atomic.Int64
 
+	majorVersion         int // of the cell's server
 	rootKey              Column
 	keyOperators         []string
 	partitionColumnNames []string

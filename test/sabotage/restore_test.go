@@ -58,11 +58,11 @@ func (tenant *tenant) cutOverWithDefect(sql string, flags ...string) (expected [
 }
 
 // startHeldRestoration returns when the mover has decided which rows to write, and waits at the failpoint restore/hold.
-func (tenant *tenant) startHeldRestoration() *exec.Cmd {
+func (tenant *tenant) startHeldRestoration(flags ...string) *exec.Cmd {
 	tenant.t.Helper()
 	hitCount := tenant.countHits("restore/hold")
 	tenant.enableFailpoints("restore/hold")
-	command := tenant.NewCommand(tenant.t.Context(), tenant.getRestoreArguments()...)
+	command := tenant.NewCommand(tenant.t.Context(), tenant.getRestoreArguments(flags...)...)
 	require.NoError(tenant.t, command.Start())
 	tenant.WaitForMove(tenant.key, func(*cellshiftv1.Move) bool { return tenant.countHits("restore/hold") > hitCount })
 	return command
@@ -87,7 +87,9 @@ func TestRestoreWritesTheRowsThatTheOwnerLacks(t *testing.T) {
 		require.Contains(t, tenant.MustRun(tenant.getRestoreArguments("--dry-run")...), fmt.Sprintf("preserved: (%d,%[1]d,%s)", tenant.firstID, defaultBody))
 		require.Equal(t, "absent", tenant.getNoteBody(0))
 
-		keys := tenant.restoreRows(0)
+		tenant.restoreRows(1)
+		require.Equal(t, "absent", tenant.getNoteBody(0))
+		keys := tenant.restoreRows(0, "--confirm", "all")
 		require.Len(t, keys, noteCount/10+2)
 		require.Equal(t, []string{fmt.Sprintf("(%d,%[1]d,stale)", tenant.firstID+1)}, keys["notes 1"].OwnerRows)
 		require.Equal(t, expected, tenant.listRows(targetCell), "no trigger of the application fires again")
@@ -99,7 +101,8 @@ func TestRestoreWritesTheRowsThatTheOwnerLacks(t *testing.T) {
 	f.runWithTenant(t, "under the keys of a remap", func(t *testing.T, tenant *tenant) {
 		tenant.execSQL(targetCell, "INSERT INTO organizations VALUES (901); INSERT INTO projects VALUES (901, 901); INSERT INTO notes VALUES (%d, 901)", tenant.firstID)
 		expected := tenant.cutOverWithDefect("DELETE FROM notes WHERE project_id = %d + 9", "--on-collision", "remap")
-		require.Len(t, tenant.restoreRows(0), noteCount/10)
+		tenant.restoreRows(1)
+		require.Len(t, tenant.restoreRows(0, "--confirm", "all"), noteCount/10)
 		tenant.runMoveCommand("revert")
 		require.Equal(t, expected, tenant.listRows(sourceCell))
 	})
@@ -131,8 +134,10 @@ func TestRestoreUndoesNoLaterWrite(t *testing.T) {
 		keys := tenant.restoreRows(1)
 		require.Equal(t, map[string]copyaudit.RestoreState{
 			"notes 0": "superseded", "notes 1": "superseded", "notes 2": "superseded", "notes 3": "unconfirmed",
-			"notes 4": "unconfirmed", "notes 5": "unconfirmed", "notes 6": "unconfirmed", "notes 7": "restored",
+			"notes 4": "unconfirmed", "notes 5": "unconfirmed", "notes 6": "unconfirmed", "notes 7": "unconfirmed",
 		}, keys.getStates())
+		require.ElementsMatch(t, before, tenant.listRows(targetCell))
+		tenant.restoreRows(1, "--confirm", keys["notes 7"].ID)
 		formatNote := func(offset int) string { return fmt.Sprintf("notes (%d,%[1]d,%s)", tenant.firstID+offset, defaultBody) }
 		require.ElementsMatch(t, append(slices.Clone(before), formatNote(7)), tenant.listRows(targetCell))
 
@@ -146,15 +151,19 @@ func TestRestoreUndoesNoLaterWrite(t *testing.T) {
 	f.runWithTenant(t, "that races with it", func(t *testing.T, tenant *tenant) {
 		tenant.cutOverWithDefect(`UPDATE notes SET body = 'stale' WHERE id = %[1]d; DELETE FROM notes WHERE id BETWEEN %[1]d + 1 AND %[1]d + 3`)
 		command := tenant.startHeldRestoration()
-		tenant.execSQL(targetCell, `UPDATE notes SET body = 'later' WHERE id = %[1]d;
-			INSERT INTO notes VALUES (%[1]d + 1, %[1]d + 1, 'later'), (%[1]d + 2, %[1]d + 2, 'later'); DELETE FROM notes WHERE id = %[1]d + 2`, tenant.firstID)
+		tenant.execSQL(targetCell, "UPDATE notes SET body = 'later' WHERE id = %d", tenant.firstID)
+		tenant.DisarmFailpoint(moverName, "restore/hold")
+		require.Error(t, command.Wait())
+		command = tenant.startHeldRestoration("--confirm", "all")
+		tenant.execSQL(targetCell, "INSERT INTO notes VALUES (%[1]d + 1, %[1]d + 1, 'later'), (%[1]d + 2, %[1]d + 2, 'later'); DELETE FROM notes WHERE id = %[1]d + 2", tenant.firstID)
 		tenant.DisarmFailpoint(moverName, "restore/hold")
 		require.Error(t, command.Wait())
 		require.Equal(t, []string{"later", "later", "absent", defaultBody}, []string{tenant.getNoteBody(0), tenant.getNoteBody(1), tenant.getNoteBody(2), tenant.getNoteBody(3)})
 	})
 	f.runWithTenant(t, "that only the last round shows", func(t *testing.T, tenant *tenant) {
 		tenant.cutOverWithDefect("DELETE FROM notes WHERE id = %d")
-		command := tenant.startHeldRestoration()
+		tenant.restoreRows(1)
+		command := tenant.startHeldRestoration("--confirm", "all")
 		tenant.execSQL(targetCell, "INSERT INTO notes VALUES (%[1]d, %[1]d); DELETE FROM notes WHERE id = %[1]d", tenant.firstID)
 		tenant.DisarmFailpoint(moverName, "restore/hold")
 		require.Error(t, command.Wait())

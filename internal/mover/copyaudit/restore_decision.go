@@ -41,8 +41,10 @@ type candidate struct {
 	// isLogComplete is true if the reverse job has read every change of the table since the flip.
 	isLogComplete bool
 	// isConfirmed is true if the operator has selected the key, and the owner's rows are those that were shown.
-	isConfirmed      bool
-	preserved, owned []rowValues
+	isConfirmed bool
+	// wasShownUnchanged is true if the operator has seen unchangedKeyReason. A later change of the key voids the confirmation.
+	wasShownUnchanged bool
+	preserved, owned  []rowValues
 	// ownerVersion is a condition that selects the owner's row only while it is unchanged.
 	ownerVersion string
 	// refusal says why the owner cannot take the rows, if that is known.
@@ -54,10 +56,13 @@ func (candidate *candidate) getKey() changelog.Key { return changelog.NewKey(can
 // stateWritable is the result of decideRestoration for rows that are to be written. It is stored until their commit is known.
 const stateWritable RestoreState = ""
 
+const unchangedKeyReason = "a DELETE or UPDATE since the flip would not have found the row, and so is not in the log"
+
 // decideRestoration returns stateWritable only if no later write or deletion can be undone, or the operator has accepted that.
 func (candidate *candidate) decideRestoration() (state RestoreState, reason string) {
 	hasUniqueKey, hasOwnerRow := candidate.table.Source.KeyIsUnique, len(candidate.owned) > 0
 	isUpdate := len(subtractRows(candidate.owned, candidate.preserved)) > 0
+	hasChanged := candidate.isLogComplete && (!candidate.isUnchanged || !hasOwnerRow && !candidate.areParentsUnchanged)
 	switch {
 	case candidate.refusal != "":
 		return StateRefused, candidate.refusal
@@ -69,12 +74,14 @@ func (candidate *candidate) decideRestoration() (state RestoreState, reason stri
 		return StateSuperseded, "the row was written after the flip"
 	case isUpdate && !hasUniqueKey:
 		return StateRefused, "the owner has other rows with these values, and the table has no unique key"
-	case candidate.isConfirmed:
+	case candidate.isConfirmed && (!hasChanged || !candidate.wasShownUnchanged):
 		return stateWritable, ""
 	case !candidate.isLogComplete:
 		return StateUnconfirmed, "the log has not shown every change of the table since the flip"
-	case !candidate.isUnchanged || !hasOwnerRow && !candidate.areParentsUnchanged:
+	case hasChanged:
 		return StateUnconfirmed, "the key, or a row that it references, was written or deleted after the flip"
+	case !isUpdate:
+		return StateUnconfirmed, unchangedKeyReason
 	}
 	return stateWritable, ""
 }

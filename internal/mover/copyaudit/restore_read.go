@@ -30,6 +30,7 @@ func (restoration *Restoration) readCandidates(ctx context.Context) (pages []pag
 			current := row
 			current.refusal = restoration.refusals[row.ID]
 			current.isLogComplete = row.isLogComplete && restoration.ContinuousTables[row.Table] != nil && restoration.pendingTryCount < maxPendingTryCount
+			current.wasShownUnchanged = current.Reason == unchangedKeyReason
 			current.isConfirmed = slices.ContainsFunc(restoration.Confirmed, row.isSelectedBy)
 			byTable[row.Table] = append(byTable[row.Table], &current)
 			return nil

@@ -108,7 +108,11 @@ func (restoration *Restoration) checkConstraints(ctx context.Context, owner *pgx
 				reference.GetNamingPredicate(alias), reference.Parent.GetRelation(), reference.GetJoinCondition(alias, "p"))
 		}
 	}
-	for _, index := range side.UniqueIndexes {
+	indexes, err := side.ListEnforcedIndexes(ctx, owner)
+	if err != nil {
+		return err
+	}
+	for _, index := range indexes {
 		if index.Deferrable {
 			violations["another row conflicts with it on constraint "+index.Name] = side.GetDuplicatePredicate(index)
 		}

@@ -38,14 +38,14 @@ func (r *run) listCollisionComparisons(table *tenancy.Table) []*comparison {
 			comparisons = append(comparisons, current)
 		}
 	}
-	for _, index := range r.catalog.partitionIndexes[target.OID] {
-		if isScopedToOwner(target, index.UniqueIndex) || !slices.Contains(table.Partitions, index.partition) {
+	for _, index := range target.PartitionIndexes {
+		if isScopedToOwner(target, index.UniqueIndex) || !slices.Contains(table.Partitions, index.Partition) {
 			continue
 		}
 		current := r.newIndexComparison(r.newOwnedSet(table), r.newResidentSet(target), index.UniqueIndex)
 		current.source.predicate = joinConditions(current.source.predicate, fmt.Sprintf(
-			"%s.tableoid IN (SELECT relid FROM pg_partition_tree(%s))", rowAlias, pg.QuoteLiteral(index.partition.Quote())))
-		current.target.relation, current.hasIntegerPrefix = index.partition.Quote(), false
+			"%s.tableoid IN (SELECT relid FROM pg_partition_tree(%s))", rowAlias, pg.QuoteLiteral(index.Partition.Quote())))
+		current.target.relation, current.hasIntegerPrefix = index.Partition.Quote(), false
 		// The source need not have the index.
 		current.source.isIndexed = false
 		comparisons = append(comparisons, current)

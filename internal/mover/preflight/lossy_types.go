@@ -1,6 +1,7 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ func (r *run) checkLossyTypes(context.Context) (problems []*problem, _ error) {
 		for _, reference := range table.ReferencedBy {
 			keyColumns = append(keyColumns, reference.ParentColumns...)
 		}
-		textIndex := slices.IndexFunc(table.Columns, func(column tenancy.Column) bool { return !column.Generated && !column.PortableBinary })
+		textColumn, needsText := table.FindTextColumn(cmp.Or(r.TargetSchema.GetTable(table.Name), table))
 		for _, column := range table.Columns {
 			var cause string
 			switch {
@@ -23,8 +24,8 @@ func (r *run) checkLossyTypes(context.Context) (problems []*problem, _ error) {
 				continue
 			case slices.ContainsFunc(keyColumns, func(key tenancy.Column) bool { return key.Name == column.Name }):
 				cause = "is part of a key, which is logged as text"
-			case textIndex >= 0 && !column.Generated:
-				cause = fmt.Sprintf("is copied as text, because column %s has no portable binary form", table.Columns[textIndex].Name)
+			case needsText && !column.Generated:
+				cause = fmt.Sprintf("is copied as text, because column %s has no portable binary form", textColumn.Name)
 			default:
 				continue
 			}

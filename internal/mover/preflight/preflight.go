@@ -34,6 +34,8 @@ type Request struct {
 	OnCollision                cellshiftv1.CollisionPolicy
 	// Job selects the key mapping of a replication job. If it is zero, OnCollision does.
 	Job remap.Job
+	// IsRevert allows a target with an older major version, on which the tenant has run before.
+	IsRevert bool
 	// Comparisons, if not nil, caches the comparison of the cells' definitions.
 	Comparisons *schemadiff.Cache
 	// The fence checks, if not nil, are shared with other moves.

@@ -117,7 +117,7 @@ func (r *run) checkSettings(ctx context.Context) (problems []*problem, err error
 	}
 	sourceSubject, targetSubject := "cell "+string(r.SourceName), "cell "+string(r.TargetName)
 	problems = slices.Concat(source.listBlockers(sourceSubject), target.listBlockers(targetSubject))
-	if target.majorVersion < source.majorVersion {
+	if target.majorVersion < source.majorVersion && !r.IsRevert {
 		problems = append(problems, newBlocker("version",
 			fmt.Sprintf("%s runs PostgreSQL %d, which is older than PostgreSQL %d on %s", targetSubject, target.majorVersion, source.majorVersion, sourceSubject),
 			fmt.Sprintf("choose a target that runs PostgreSQL %d or later", source.majorVersion)))

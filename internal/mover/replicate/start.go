@@ -112,7 +112,7 @@ func (run *run) checkCells(ctx context.Context) error {
 		run.Status.SetWaitingFor("")
 		request := cells.NewPreflightRequest(run.Lease.Tenant, source, target, specification.GetOnCollision())
 		request.Throttle, request.Job = run.throttle, run.getRemapJob()
-		request.EstimatesSpace = specification.GetChecksCapacity()
+		request.EstimatesSpace, request.IsRevert = specification.GetChecksCapacity(), specification.GetIsRevert()
 		plan, err := preflight.Run(ctx, request)
 		if err == nil && request.EstimatesSpace {
 			err = run.checkCapacity(ctx, plan)

@@ -21,11 +21,6 @@ func getStagingName(itemIndex int) string {
 	return fmt.Sprintf("pg_temp.cellshift_staging_%d", itemIndex)
 }
 
-// hasDeferrableIndex reports whether the replica role would let a duplicate into the table.
-func (table *Table) hasDeferrableIndex() bool {
-	return slices.ContainsFunc(table.Target.UniqueIndexes, func(index tenancy.UniqueIndex) bool { return index.Deferrable })
-}
-
 // insertStagedRows moves staged rows into their tables. A conflicting row of the tenant
 // comes from another snapshot: it is evicted, and copied again by a later round.
 // Any other conflicting row is a collision.
@@ -35,8 +30,12 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 		if _, err := target.Exec(ctx, "ANALYZE "+staging); err != nil {
 			return err
 		}
+		indexes, err := table.Target.ListEnforcedIndexes(ctx, target)
+		if err != nil {
+			return err
+		}
 		if transfer.updates {
-			if err := item.refreshFromStaging(ctx, target, staging, transfer.hasUpdateFailed); err != nil {
+			if err := item.refreshFromStaging(ctx, target, staging, indexes, transfer.hasUpdateFailed); err != nil {
 				return err
 			}
 		}
@@ -44,7 +43,7 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 			return err
 		}
 		var evicted []changelog.Change
-		for _, index := range table.Target.UniqueIndexes {
+		for _, index := range indexes {
 			conflicts, err := table.findConflicts(ctx, target, index, staging)
 			if err != nil {
 				return err
@@ -66,11 +65,11 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 				return err
 			}
 		}
-		_, err := target.Exec(ctx, table.getInsertSQL(table.Target.Name.Quote(), "SELECT "+JoinColumns(table.copyColumns, tenancy.Column.Quote)+" FROM "+staging))
+		_, err = target.Exec(ctx, table.getInsertSQL(table.Target.Name.Quote(), "SELECT "+JoinColumns(table.copyColumns, tenancy.Column.Quote)+" FROM "+staging))
 		if err != nil {
 			return fmt.Errorf("insert into %s: %w", table.GetName(), err)
 		}
-		if err := table.recheckDeferrableIndexes(ctx, target, staging); err != nil {
+		if err := table.recheckDeferrableIndexes(ctx, target, staging, indexes); err != nil {
 			return err
 		}
 		if err := applier.Spool(ctx, evicted); err != nil {
@@ -134,8 +133,8 @@ func (table *Table) checkCollision(ctx context.Context, target *pgx.Conn, index 
 // recheckDeferrableIndexes does, after the INSERT, the check that the replica role skips.
 // A neighbour's later insert sees the new index entries and checks itself. An earlier one
 // may be uncommitted, so the table's current writers are waited for.
-func (table *Table) recheckDeferrableIndexes(ctx context.Context, target *pgx.Conn, staging string) error {
-	for _, index := range table.Target.UniqueIndexes {
+func (table *Table) recheckDeferrableIndexes(ctx context.Context, target *pgx.Conn, staging string, indexes []tenancy.UniqueIndex) error {
+	for _, index := range indexes {
 		isTenantScoped := !index.Exclusion && len(table.Target.OwnerColumns) == 1 && table.Target.OwnerColumns[0].NotNull &&
 			slices.Contains(index.Expressions, table.Target.OwnerColumns[0].Name)
 		if !index.Deferrable || isTenantScoped {

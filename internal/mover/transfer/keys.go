@@ -127,7 +127,7 @@ func (applier *Applier) runKeyTransfers(ctx context.Context, snapshot pg.Snapsho
 
 // isSequential reports whether the item's transfers must not overlap in time. Two keys of a multiset can name the same rows.
 func (item item) isSequential() bool {
-	return item.table.hasDeferrableIndex() || item.hasManyNullableKeys()
+	return item.table.Target.HasDeferrableIndex() || item.hasManyNullableKeys()
 }
 
 func (item item) hasManyNullableKeys() bool {

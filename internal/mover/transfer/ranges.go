@@ -22,7 +22,7 @@ func (applier *Applier) CopyRanges(ctx context.Context, ranges []TableRange, pac
 	for index, selected := range ranges {
 		items[index] = item{table: selected.Table, keyRange: selected.Range}
 	}
-	if len(items) > 1 && !slices.ContainsFunc(items, func(item item) bool { return item.table.hasDeferrableIndex() }) {
+	if len(items) > 1 && !slices.ContainsFunc(items, func(item item) bool { return item.table.Target.HasDeferrableIndex() }) {
 		batch, volumes := transfer{items: items, prologue: batchPrologue, sourcePrologue: batchPrologue, pace: pace}, make([]Volume, len(items))
 		batch.getEpilogue = func(index int, volume Volume) string {
 			volumes[index] = volume

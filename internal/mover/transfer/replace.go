@@ -128,7 +128,7 @@ func isConflict(err error) bool {
 }
 
 func (applier *Applier) runResolvingConflicts(ctx context.Context, transfer transfer) (err error) {
-	transfer.evicts = transfer.evicts || transfer.updates || slices.ContainsFunc(transfer.items, func(item item) bool { return item.table.hasDeferrableIndex() })
+	transfer.evicts = transfer.evicts || transfer.updates || slices.ContainsFunc(transfer.items, func(item item) bool { return item.table.Target.HasDeferrableIndex() })
 	for range maxConflictAttempts {
 		err = applier.runTransfer(ctx, transfer)
 		if !isConflict(err) {

@@ -41,7 +41,7 @@ func (applier *Applier) copyFromStandby(ctx context.Context, copied transfer) (i
 		hasSentRows = true
 		return getEpilogue(index, volume)
 	}
-	copied.evicts = slices.ContainsFunc(copied.items, func(item item) bool { return item.table.hasDeferrableIndex() })
+	copied.evicts = slices.ContainsFunc(copied.items, func(item item) bool { return item.table.Target.HasDeferrableIndex() })
 	err = applier.Standbys.UseStandby(ctx, func(source *pgx.Conn, assertionSQL string) error {
 		copied.sourcePrologue += assertionSQL
 		return applier.Target.Use(ctx, func(target *pgx.Conn) error {

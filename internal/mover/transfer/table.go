@@ -92,13 +92,12 @@ func NewCatalog(source, target *tenancy.Schema, tenant domain.TenantKey) *Catalo
 func newTable(source, target Side) *Table {
 	table := &Table{Source: source, Target: target, copyOptions: " (FORMAT binary)"}
 	for _, column := range source.Columns {
-		if column.Generated {
-			continue
+		if !column.Generated {
+			table.copyColumns = append(table.copyColumns, column)
 		}
-		table.copyColumns = append(table.copyColumns, column)
-		if counterpart, _ := target.GetColumn(column.Name); !column.PortableBinary || !counterpart.PortableBinary {
-			table.copyOptions = ""
-		}
+	}
+	if _, needsText := source.FindTextColumn(target.Table); needsText {
+		table.copyOptions = ""
 	}
 	return table
 }

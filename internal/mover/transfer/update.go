@@ -37,15 +37,15 @@ func (side Side) getStagedKeyMatch() string {
 
 // refreshFromStaging gives the item's rows their staged values, and leaves in staging only the rows that must be inserted.
 // Other tenants can use these rows, so it updates them unless that is impossible, or hasUpdateFailed.
-func (item item) refreshFromStaging(ctx context.Context, target *pgx.Conn, staging string, hasUpdateFailed bool) (err error) {
+func (item item) refreshFromStaging(ctx context.Context, target *pgx.Conn, staging string, indexes []tenancy.UniqueIndex, hasUpdateFailed bool) (err error) {
 	canUpdate := item.table.Target.KeyIsUnique && !hasUpdateFailed
 	if canUpdate {
-		canUpdate, err = item.canUpdateRows(ctx, target, staging)
+		canUpdate, err = item.canUpdateRows(ctx, target, staging, indexes)
 	}
 	switch {
 	case err != nil:
 	case canUpdate:
-		err = item.updateRows(ctx, target, staging)
+		err = item.updateRows(ctx, target, staging, indexes)
 	default:
 		err = item.deleteRowsUnderLock(ctx, target)
 	}
@@ -57,7 +57,7 @@ func (item item) refreshFromStaging(ctx context.Context, target *pgx.Conn, stagi
 
 // canUpdateRows is false if a row has to be deleted: the source has lost it, its identity or referenced value
 // has changed, or a row that is not staged holds a staged value of a deferrable index, which UPDATE would not notice.
-func (item item) canUpdateRows(ctx context.Context, target *pgx.Conn, staging string) (bool, error) {
+func (item item) canUpdateRows(ctx context.Context, target *pgx.Conn, staging string, indexes []tenancy.UniqueIndex) (bool, error) {
 	table, side := item.table, item.table.Target
 	isUpdatable := side.getStagedKeyMatch()
 	// Only GetDeleteSQL records a referenced value that goes away.
@@ -69,7 +69,7 @@ func (item item) canUpdateRows(ctx context.Context, target *pgx.Conn, staging st
 		return fmt.Sprintf("(SELECT count(*) %s AND NOT EXISTS (SELECT FROM %s s WHERE %s)) = 0", fromSQL, staging, match)
 	}
 	conditions := []string{selectUnstaged(side.getImportedKeysSQL(item.keys), isUpdatable)}
-	for _, index := range side.UniqueIndexes {
+	for _, index := range indexes {
 		if !index.Deferrable {
 			continue
 		}
@@ -85,7 +85,7 @@ func (item item) canUpdateRows(ctx context.Context, target *pgx.Conn, staging st
 	return err == nil && string(results[1].Rows[0][0]) == "t", err
 }
 
-func (item item) updateRows(ctx context.Context, target *pgx.Conn, staging string) error {
+func (item item) updateRows(ctx context.Context, target *pgx.Conn, staging string, indexes []tenancy.UniqueIndex) error {
 	table, side := item.table, item.table.Target
 	isMatch := side.getStagedKeyMatch()
 	if columns := table.listUpdatedColumns(); len(columns) > 0 {
@@ -98,7 +98,7 @@ func (item item) updateRows(ctx context.Context, target *pgx.Conn, staging strin
 			return err
 		}
 	}
-	if err := table.recheckDeferrableIndexes(ctx, target, staging); err != nil {
+	if err := table.recheckDeferrableIndexes(ctx, target, staging, indexes); err != nil {
 		return err
 	}
 	_, err := target.Exec(ctx, fmt.Sprintf("DELETE FROM %s s WHERE EXISTS (SELECT %s)", staging, side.getFromSQL(isMatch)))
