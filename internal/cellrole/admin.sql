@@ -132,6 +132,15 @@ BEGIN
     PERFORM cellshift_admin.execute_as((SELECT nspowner FROM pg_namespace WHERE nspname = 'cellshift'), statement, current_setting('max_prepared_transactions') = '0');
 END $$;
 
+-- Precedes a rewrite, during which the table's triggers cannot change.
+CREATE OR REPLACE FUNCTION cellshift_admin.offset_sequences(relations oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM cellshift_admin.grant_access(relations);
+    PERFORM cellshift_admin.execute_as((SELECT nspowner FROM pg_namespace WHERE nspname = 'cellshift'),
+        format('SELECT cellshift.offset_sequences(%L)', relations), current_setting('max_prepared_transactions') = '0');
+END $$;
+
 -- Follows a REVOKE. The fence's triggers read parents as the cell's role, which can have had its access from PUBLIC or from an owner.
 CREATE OR REPLACE FUNCTION cellshift_admin.restore_access() RETURNS void
 LANGUAGE plpgsql AS $$
@@ -148,7 +157,7 @@ CREATE OR REPLACE FUNCTION cellshift_admin.reconcile() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
     PERFORM cellshift_admin.grant_access(NULL), cellshift_admin.grant_code_access(), cellshift_admin.grant_catalog_access();
-    IF (SELECT count(*) < 2 FROM pg_event_trigger WHERE evtname IN ('cellshift_ddl_command_end', 'cellshift_sql_drop')
+    IF (SELECT count(*) < 3 FROM pg_event_trigger WHERE evtname IN ('cellshift_ddl_command_end', 'cellshift_sql_drop', 'cellshift_table_rewrite')
         AND evtenabled = 'A' AND evtfoid = 'cellshift_admin.handle_ddl'::regproc) THEN
         DROP EVENT TRIGGER IF EXISTS cellshift_zz_offset_new_sequences;
         PERFORM cellshift_admin.replace_event_triggers();

@@ -15,7 +15,7 @@ import (
 
 // compareOwnerWithSession compares the owner of the row called alias with the session's tenant.
 func compareOwnerWithSession(table *tenancy.Table, alias, operator string) string {
-	return fmt.Sprintf(`(%s COLLATE "C" %s current_setting('cellshift.tenant'))`, table.GetOwnerTemplate(alias), operator)
+	return fmt.Sprintf(`(%s COLLATE "C" %s cellshift.get_named_tenant())`, table.GetOwnerTemplate(alias), operator)
 }
 
 // RefuseOldIDs makes the fence act on the rows that cellshift.key_mapping has now. Call it before the tenant's activation.
@@ -30,7 +30,7 @@ func RefuseOldIDs(ctx context.Context, conn *pgx.Conn) error {
 type oldIDTemplates struct {
 	// SelectingOldID describes the old ID by which the session can have selected an existing row that is not its tenant's, or is NULL.
 	SelectingOldID string `json:"selecting_old_id,omitempty"`
-	// ReferencedOldID describes an old ID that a new row references, or is NULL.
+	// ReferencedOldID describes an old ID that a new row has or references, or is NULL.
 	ReferencedOldID string `json:"referenced_old_id,omitempty"`
 	// ShiftedColumns is a record of the columns that ReferencedOldID reads.
 	ShiftedColumns string `json:"shifted_columns,omitempty"`
@@ -108,7 +108,12 @@ func (definition *tableDefinition) addOldIDs(table *tenancy.Table) {
 	var columns []tenancy.Column
 	var selections, references []string
 	for _, column := range table.ListRemappableColumns() {
-		selections = append(selections, remappableKey{table, column}.getSelectionSQL(table, "true", qualifyColumn(column)))
+		key, value := remappableKey{table, column}, qualifyColumn(column)
+		selections = append(selections, key.getSelectionSQL(table, "true", value))
+		// An upsert with an old ID would add a second row.
+		isDuplicate := compareOwnerWithSession(table, rowAlias, "=") + " AND " + key.getExistsSQL("(SELECT "+key.getNewIDSQL(value)+")", "true")
+		references, columns = append(references, key.getDescriptionSQL("true", value, isDuplicate)), append(columns, column)
+		definition.Referenced = appendAncestors(sliceutil.AppendDistinct(definition.Referenced, table.OID), table)
 	}
 	for _, reference := range table.References {
 		for index, value := range reference.GetParentValues(rowAlias) {

@@ -66,6 +66,8 @@ references: [{from: star, column: subject, to: board, when: {kind: Board}}]`)
 	for _, sql := range misdirected {
 		require.ErrorContains(t, try("1", sql), "which a move of tenant 1 has remapped", sql)
 	}
+	require.ErrorContains(t, try("1", "INSERT INTO board VALUES (4, 1), (104, 1)"), "uses ID 4 of public.board")
+	require.ErrorContains(t, try("", "SELECT cellshift.check_owner('1');"+misdirected[0]), "which a move of tenant 1 has remapped")
 	requireAccepted("2", misdirected...)
 	requireAccepted("", misdirected...)
 	requireAccepted("1", "UPDATE board SET n = 1 WHERE id > 1", "UPDATE star SET subject = '3'", "INSERT INTO star VALUES (1, 'Other', '1'), (1, 'Board', 'x')",

@@ -51,8 +51,15 @@ func buildReferenceGraph(schema *tenancy.Schema) referenceGraph {
 	}
 	// A wrong guess only makes the shares smaller, whereas a missed int4 reference would make inserts fail.
 	for _, undeclared := range schema.ListUndeclaredColumns() {
-		for _, parent := range undeclared.Candidates {
-			addReference(undeclared.Table, undeclared.Column, parent, parent.Key[0])
+		candidates := undeclared.Candidates
+		if len(candidates) == 0 && undeclared.Column.GetBaseType() == "integer" && !slices.Equal(undeclared.Table.Key, []tenancy.Column{undeclared.Column}) {
+			// A name such as subject_id says nothing about the table.
+			candidates = schema.Tables
+		}
+		for _, parent := range candidates {
+			if len(parent.Key) == 1 {
+				addReference(undeclared.Table, undeclared.Column, parent, parent.Key[0])
+			}
 		}
 	}
 	return graph

@@ -56,7 +56,7 @@ func deleteOrphans(ctx context.Context, writer *pgx.Conn, deletions []string) er
 		for _, deletion := range deletions {
 			tag, err := writer.Exec(ctx, deletion)
 			if err != nil {
-				return fmt.Errorf("delete built-in rows whose parent was not copied: %w", err)
+				return fmt.Errorf("delete rows whose parent was not copied: %w", err)
 			}
 			hasDeleted = hasDeleted || tag.RowsAffected() > 0
 		}

@@ -122,13 +122,7 @@ func (d isolatedDatabase) buildDatabase(ctx context.Context, stagingName string)
 		return err
 	}
 	staging := Access{AdminDSN: pg.ReplaceDatabase(d.templateDSN, stagingName), RoleDSN: pg.ReplaceDatabase(d.templateRoleDSN, stagingName)}
-	if err := programs.copySchema(ctx, d.templateDSN, staging); err != nil {
-		return err
-	}
-	if err := copyUnownedRows(ctx, d.templateRoleDSN, staging.RoleDSN); err != nil {
-		return err
-	}
-	if err := copyBuiltInRows(ctx, d.source, staging.RoleDSN); err != nil {
+	if err := programs.copySchema(ctx, d.templateDSN, staging, func() error { return d.copyRows(ctx, staging.RoleDSN) }); err != nil {
 		return err
 	}
 	if err := refreshViews(ctx, d.template, staging.AdminDSN); err != nil {
@@ -141,6 +135,16 @@ func (d isolatedDatabase) buildDatabase(ctx context.Context, stagingName string)
 		"staging": pg.QuoteIdentifier(stagingName), "comment": pg.QuoteLiteral(d.comment), "name": pg.QuoteIdentifier(d.name),
 	}))
 	return err
+}
+
+func (d isolatedDatabase) copyRows(ctx context.Context, to domain.DSN) error {
+	if err := copyUnownedRows(ctx, d.templateRoleDSN, to); err != nil {
+		return err
+	}
+	if err := copyBuiltInRows(ctx, d.source, to); err != nil {
+		return err
+	}
+	return deleteRowsOfOtherCell(ctx, d.source, to)
 }
 
 // dropStagingDatabases is best effort: a leftover holds no tenant data, and the next successful call drops it.

@@ -32,13 +32,12 @@ WHERE c.relkind = 'r' AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_cata
   AND COALESCE(pg_partition_root(c.oid), c.oid) NOT IN (SELECT oid FROM fenced)
   AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')`
 
-// copySequencesSQL positions the sequences that have no share, since the new cell gets its own
-// shares of the others.
-const copySequencesSQL = `
-SELECT format('SELECT setval(%L, %s)', name, last_value)
+// readSequencesSQL returns a query for each sequence that has no share, since the new cell gets its own shares of the others.
+// That query yields the statement which positions the sequence. pg_sequences hides a value that has not been called.
+const readSequencesSQL = `
+SELECT format('SELECT format(''SELECT setval(%%L, %%s, %%L)'', %1$L, last_value, is_called) FROM %1$s WHERE is_called OR last_value <> %2$L', name, start_value)
 FROM pg_sequences, format('%I.%I', schemaname, sequencename) AS name
-WHERE last_value IS NOT NULL AND schemaname <> 'cellshift' AND schemaname !~ '^pg_temp_'
-  AND name NOT IN (SELECT sequence_name FROM cellshift.sequence_share)`
+WHERE schemaname <> 'cellshift' AND schemaname !~ '^pg_temp_' AND name NOT IN (SELECT sequence_name FROM cellshift.sequence_share)`
 
 // rowSelection has the rows of table Name that a FROM clause with its WHERE clause selects.
 type rowSelection struct {
@@ -56,11 +55,22 @@ func copyUnownedRows(ctx context.Context, from, to domain.DSN) error {
 		if err := copySelections(ctx, template, writer, selections); err != nil {
 			return err
 		}
-		if err := executeGenerated(ctx, template, writer, copySequencesSQL); err != nil {
+		if err := copySequenceValues(ctx, template, writer); err != nil {
 			return fmt.Errorf("copy sequence values: %w", err)
 		}
 		return nil
 	})
+}
+
+func copySequenceValues(ctx context.Context, template, writer *pgx.Conn) error {
+	rows, _ := template.Query(ctx, readSequencesSQL)
+	queries, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for _, query := range queries {
+		if err := executeGenerated(ctx, template, writer, query); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // useCopySessions runs work with a reader that keeps one snapshot, and a writer that fires no trigger.

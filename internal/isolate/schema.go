@@ -21,7 +21,9 @@ var (
 	versionPattern = regexp.MustCompile(`\(PostgreSQL\) (\d+)`)
 	// fenceEntryPattern matches the archive entries of Cellshift's triggers and of the policies that call it, which are outside its schema.
 	fenceEntryPattern = regexp.MustCompile(`(?m)^\d+; \d+ \d+ ((EVENT TRIGGER -|TRIGGER .*|COMMENT .*TRIGGER) [cC]ellshift_|POLICY .* cellshift_hide_).*$`)
-	errorLinePattern  = regexp.MustCompile(`(?m)^pg_restore: error: .*$`)
+	// lateEntryPattern matches the entries of check constraints that are NOT VALID, and the comments that can be theirs.
+	lateEntryPattern = regexp.MustCompile(`(?m)^\d+; \d+ \d+ (CHECK CONSTRAINT|COMMENT .* CONSTRAINT) .*$`)
+	errorLinePattern = regexp.MustCompile(`(?m)^pg_restore: error: .*$`)
 )
 
 // programDirectory contains pg_dump and pg_restore.
@@ -64,7 +66,8 @@ func findPrograms(ctx context.Context, server *pgx.Conn) (programDirectory, erro
 }
 
 // copySchema copies every object, with its owner and grants, except Cellshift's own, publications and subscriptions.
-func (programs programDirectory) copySchema(ctx context.Context, from domain.DSN, to Access) error {
+// It calls copyRows before it adds the check constraints that those rows can violate.
+func (programs programDirectory) copySchema(ctx context.Context, from domain.DSN, to Access, copyRows func() error) error {
 	fromEnvironment, err := buildEnvironment(from)
 	if err != nil {
 		return err
@@ -84,7 +87,7 @@ func (programs programDirectory) copySchema(ctx context.Context, from domain.DSN
 	if err != nil {
 		return err
 	}
-	return restoreEntries(ctx, string(fenceEntryPattern.ReplaceAll(entries, nil)), to, func(entries []string, dsn domain.DSN) error {
+	restore := func(entries []string, dsn domain.DSN) error {
 		environment, err := buildEnvironment(dsn)
 		if err != nil {
 			return err
@@ -98,7 +101,15 @@ func (programs programDirectory) copySchema(ctx context.Context, from domain.DSN
 			return err
 		}
 		return nil
-	})
+	}
+	list := string(fenceEntryPattern.ReplaceAll(entries, nil))
+	if err := restoreEntries(ctx, lateEntryPattern.ReplaceAllString(list, ""), to, restore); err != nil {
+		return err
+	}
+	if err := copyRows(); err != nil {
+		return err
+	}
+	return restoreEntries(ctx, strings.Join(lateEntryPattern.FindAllString(list, -1), "\n"), to, restore)
 }
 
 // isUnknownSettingError is true if the only failure is that pg_restore 17 or later sets transaction_timeout on an older server.

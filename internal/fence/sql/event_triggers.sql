@@ -1,5 +1,5 @@
 -- The event triggers, which update the fence in the transaction of a migration. This is a template for the
--- schemas cellshift and cellshift_admin, each of which defines update_fence and restore_access. It reads only the system catalogs.
+-- schemas cellshift and cellshift_admin, each of which defines update_fence, offset_sequences and restore_access. It reads only the system catalogs.
 
 CREATE OR REPLACE FUNCTION @schema@.handle_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
@@ -17,6 +17,9 @@ BEGIN
             SELECT pg_class.oid FROM pg_event_trigger_dropped_objects() JOIN pg_namespace ON nspname = address_names[1]
             JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = address_names[2]
             WHERE object_type = 'table constraint' AND NOT original AND NOT is_temporary AND nspname NOT IN ('cellshift', 'cellshift_admin'));
+    ELSIF TG_EVENT = 'table_rewrite' THEN
+        -- The reason 2 is a new column's default, which can number the existing rows from a new sequence.
+        relations := ARRAY(SELECT pg_event_trigger_table_rewrite_oid() WHERE pg_event_trigger_table_rewrite_reason() & 2 <> 0 AND to_regproc('cellshift.offset_sequences') IS NOT NULL);
     ELSIF TG_TAG = 'REVOKE' THEN
         revokes_access := EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SCHEMA', 'FUNCTION', 'ROUTINE') AND NOT in_extension);
     ELSE
@@ -34,6 +37,8 @@ BEGIN
             skips_event_triggers := FOUND;
             IF revokes_access THEN
                 PERFORM @schema@.restore_access();
+            ELSIF TG_EVENT = 'table_rewrite' THEN
+                PERFORM @schema@.offset_sequences(relations);
             ELSE
                 PERFORM @schema@.update_fence(relations, TG_EVENT <> 'sql_drop' AND TG_TAG IN ('CREATE TABLE', 'ALTER TABLE'));
             END IF;
@@ -51,10 +56,13 @@ LANGUAGE plpgsql AS $$
 BEGIN
     DROP EVENT TRIGGER IF EXISTS cellshift_ddl_command_end;
     DROP EVENT TRIGGER IF EXISTS cellshift_sql_drop;
+    DROP EVENT TRIGGER IF EXISTS cellshift_table_rewrite;
     CREATE EVENT TRIGGER cellshift_ddl_command_end ON ddl_command_end
         WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA', 'REVOKE')
         EXECUTE FUNCTION @schema@.handle_ddl();
     CREATE EVENT TRIGGER cellshift_sql_drop ON sql_drop EXECUTE FUNCTION @schema@.handle_ddl();
+    CREATE EVENT TRIGGER cellshift_table_rewrite ON table_rewrite EXECUTE FUNCTION @schema@.handle_ddl();
+    ALTER EVENT TRIGGER cellshift_table_rewrite ENABLE ALWAYS;
     ALTER EVENT TRIGGER cellshift_ddl_command_end ENABLE ALWAYS;
     ALTER EVENT TRIGGER cellshift_sql_drop ENABLE ALWAYS;
 END $$;

@@ -1,5 +1,9 @@
 -- After a remap, an ID that a client has read before the cutover names another tenant's row. The fence refuses such a
--- write if the setting cellshift.tenant, which routers assign in every transaction, names the remapped tenant.
+-- write if the session has named the remapped tenant.
+
+-- The tenant in the setting cellshift.tenant, which routers assign in every transaction, or else that of check_owner.
+CREATE OR REPLACE FUNCTION cellshift.get_named_tenant() RETURNS text
+LANGUAGE sql STABLE RETURN coalesce(nullif(current_setting('cellshift.tenant', true), ''), current_setting('cellshift.checked_tenant', true));
 
 -- Defines is_remapped. Like the filter, it is a constant in cached plans, so it includes the imports: an activation must not replace a function.
 CREATE OR REPLACE FUNCTION cellshift.refresh_remap_flag() RETURNS void
@@ -18,7 +22,7 @@ SELECT cellshift.refresh_remap_flag();
 CREATE OR REPLACE FUNCTION cellshift.find_new_id(schema_name text, relation_name text, key_column text, old_id bigint) RETURNS bigint
 LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
-    tenant_key text := current_setting('cellshift.tenant');
+    tenant_key text := cellshift.get_named_tenant();
 BEGIN
     RETURN (SELECT old_id + id_offset FROM cellshift.key_mapping
         WHERE tenant = tenant_key AND epoch = (SELECT epoch FROM cellshift.ownership WHERE tenant = tenant_key COLLATE "C")
@@ -29,7 +33,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.raise_old_id(root regclass, description text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    RAISE EXCEPTION 'a write to table % uses %, which a move of tenant % has remapped', root, description, current_setting('cellshift.tenant')
+    RAISE EXCEPTION 'a write to table % uses %, which a move of tenant % has remapped', root, description, cellshift.get_named_tenant()
         USING ERRCODE = 'object_not_in_prerequisite_state', CONSTRAINT = 'cellshift_old_id', HINT = 'On this cell the ID does not name the same row. Read it again.';
 END $$;
 
@@ -70,5 +74,5 @@ BEGIN
     function_name := cellshift.create_guard_function('guard_old_ids', bound, salt, 'cellshift_description text;',
         cellshift.render_handler(checks, 'cellshift_description := cellshift.find_unbound_old_id(root, TG_OP, OLD, NEW);')
         || '    IF cellshift_description IS NOT NULL THEN PERFORM cellshift.raise_old_id(root, cellshift_description); END IF;');
-    branch := cellshift.render_guard_call($sql$cellshift.is_remapped(pg_catalog.current_setting('cellshift.tenant', true))$sql$, function_name, root);
+    branch := cellshift.render_guard_call($sql$cellshift.is_remapped(cellshift.get_named_tenant())$sql$, function_name, root);
 END $$;

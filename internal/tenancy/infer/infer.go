@@ -27,12 +27,7 @@ type Options struct {
 // DefaultGlobalHome is the name of the first cell in the documentation.
 const DefaultGlobalHome = "cell-1"
 
-var (
-	migrationTableNames = strings.Fields(`schema_migrations ar_internal_metadata alembic_version django_migrations
-		flyway_schema_history databasechangelog databasechangeloglock goose_db_version knex_migrations
-		knex_migrations_lock _prisma_migrations _sqlx_migrations sequelize_meta _efmigrations_history`)
-	userTableNames = []string{"users", "user", "auth_user"}
-)
+var userTableNames = []string{"users", "user", "auth_user"}
 
 // CreateDraft drafts a tenancy file from the foreign keys and names in the catalog behind querier.
 // It reads no application data, except for the root table, samples of type columns and of references, and whether a lookup table has rows.
@@ -126,7 +121,7 @@ func (inference *inference) classifyByName() {
 		requiresRoot := slices.ContainsFunc(current.references, func(reference reference) bool { return reference.target == inference.root && reference.isMandatory() })
 		switch {
 		case current.isClassified || current.isInTenantSchema || current.UnboundTable == inference.root:
-		case slices.Contains(migrationTableNames, name) && len(current.references) == 0:
+		case tenancy.IsMigrationHistory(name) && len(current.references) == 0:
 			current.setKind(tenancy.KindLocal, "")
 		case slices.Contains(userTableNames, name) && !requiresRoot:
 			current.setKind(tenancy.KindShared, "a user can belong to several tenants")

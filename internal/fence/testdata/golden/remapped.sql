@@ -6,7 +6,7 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
-        WHEN CASE WHEN cellshift.is_remapped(pg_catalog.current_setting('cellshift.tenant', true)) THEN cellshift.guard_old_ids_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN CASE WHEN cellshift.is_remapped(cellshift.get_named_tenant()) THEN cellshift.guard_old_ids_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text, 'f', TG_OP, OLD."org_id", NEW."org_id", OLD."id", NEW."id", NULL)
     END) THEN RETURN no_row; END IF;
     FOUND := cellshift.guard_write_HASH('OID', TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW) IS NULL;
@@ -66,7 +66,8 @@ END
 -- (root oid, TG_OP text, OLD anyelement, NEW anyelement /* 1873750577 */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE cellshift_description text;
 BEGIN
-BEGIN IF TG_OP <> 'INSERT' THEN cellshift_description := COALESCE(CASE WHEN true AND cellshift.find_new_id('public', 'remapped', 'id', (OLD."id")::bigint) IS NOT NULL THEN CASE WHEN ((OLD."org_id"::pg_catalog.text) COLLATE "C" <> current_setting('cellshift.tenant')) THEN concat('ID ', OLD."id", ' of public.remapped') END END); END IF;
+BEGIN IF TG_OP <> 'INSERT' THEN cellshift_description := COALESCE(CASE WHEN true AND cellshift.find_new_id('public', 'remapped', 'id', (OLD."id")::bigint) IS NOT NULL THEN CASE WHEN ((OLD."org_id"::pg_catalog.text) COLLATE "C" <> cellshift.get_named_tenant()) THEN concat('ID ', OLD."id", ' of public.remapped') END END); END IF;
+    IF cellshift_description IS NULL AND (TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND NOT record_image_eq(ROW(OLD."id"), ROW(NEW."id"))) THEN cellshift_description := COALESCE(CASE WHEN true AND cellshift.find_new_id('public', 'remapped', 'id', (NEW."id")::bigint) IS NOT NULL THEN CASE WHEN ((NEW."org_id"::pg_catalog.text) COLLATE "C" = cellshift.get_named_tenant()) AND EXISTS (SELECT FROM ONLY "public"."remapped" AS cellshift_remapped WHERE cellshift_remapped."id" = (SELECT cellshift.find_new_id('public', 'remapped', 'id', (NEW."id")::bigint)) AND true) THEN concat('ID ', NEW."id", ' of public.remapped') END END); END IF;
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     cellshift_description := cellshift.find_unbound_old_id(root, TG_OP, OLD, NEW);
 WHEN cardinality_violation THEN
