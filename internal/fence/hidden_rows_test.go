@@ -64,6 +64,10 @@ func TestHiddenRowsRefuseTheWritesThatNameThem(t *testing.T) {
 		"INSERT INTO job VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = 1", "INSERT INTO project SELECT 12, org_id FROM job WHERE id = 1",
 		finishSQL+"; "+selectSQL+" SKIP LOCKED", "WITH finished AS ("+finishSQL+") "+dequeueSQL, "WITH finished AS ("+finishSQL+") "+selectSQL+" SKIP LOCKED")
 
+	f.requireRefused(fence.StateSealed, "/* ' */ "+finishSQL+" /* ' */", "/* /* */ ' */ "+finishSQL+" -- '", "/* /*/ */ ' */ "+finishSQL+" -- '",
+		"SELECT $$'$$; "+finishSQL+" -- '", `SELECT E'\''; `+finishSQL+" -- '", `SELECT 1 AS "'"; `+finishSQL+" -- '", finishSQL+" AND 'SKIP LOCKED' <> ''")
+	require.Equal(t, "0", f.queryText(f.app, `SELECT count(*) AS "delete" FROM job /* action='update' */ WHERE id = 1 AND 'it''s an insert' <> ''`))
+
 	require.Equal(t, "2", f.queryText(f.app, selectSQL))
 	require.Equal(t, "2", f.queryText(f.app, "SELECT dequeue()"))
 	var id int

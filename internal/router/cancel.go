@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math"
 	"sync"
@@ -19,7 +20,9 @@ import (
 )
 
 // clientCheckInterval is how long a request runs before the router checks that its client is still connected.
-const clientCheckInterval = time.Second
+const clientCheckInterval = 700 * time.Millisecond
+
+var errClientVanished = errors.New("the client has disconnected")
 
 // cancelState connects a session to the cancel requests that arrive on other connections.
 type cancelState struct {
@@ -126,7 +129,7 @@ func (r *cancelRegistry) cancelVanishedClients(ctx context.Context) {
 			if !state.hasClientVanished.Swap(true) {
 				vanishedClients.Inc()
 			}
-			go state.cancelRequest(ctx)
+			go state.abandonRequest()
 		}
 	}
 }
@@ -146,13 +149,29 @@ func (r *cancelRegistry) listLongRequests() []*cancelState {
 	return states
 }
 
-func (c *cancelState) cancelRequest(ctx context.Context) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (c *cancelState) interruptWait() {
 	select {
 	case c.requests <- struct{}{}:
 	default:
 	}
+}
+
+// abandonRequest closes the backend, which rolls the request back. A cancel request would also end a commit's
+// wait for the synchronous standbys, and so make it visible although a failover can still lose it.
+func (c *cancelState) abandonRequest() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.interruptWait()
+	if c.target != nil {
+		c.closeCause = errClientVanished
+		_ = c.target.Close() // The session's read reports the loss.
+	}
+}
+
+func (c *cancelState) cancelRequest(ctx context.Context) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.interruptWait()
 	if c.target == nil {
 		return
 	}

@@ -34,19 +34,23 @@ func (r responseReader) precedesCommit(current *expectation) bool {
 func (s *session) isCancelledWriter(lost *backendError) bool {
 	t := &s.transaction
 	return lost.precedesCommit && pg.HasCode(lost.cause, pgerrcode.AdminShutdown) && !s.round.hasStandbyBarrier &&
-		t.tenant != nil && t.timing.hasAccessedData && t.tenant.MayCancelWriter(cmp.Or(t.timing.start, time.Now()))
+		s.mayCancelWriter(cmp.Or(t.timing.start, time.Now())) && t.timing.hasAccessedData
+}
+
+func (e *exchange) mayCancelWriter(start time.Time) bool {
+	return e.group != nil && e.router.routes.MayCancelWriter(e.group.Address.Name, start)
 }
 
 // reserveCancellableBackend keeps other clients off the backend of a writer that a mover may have selected
 // for termination. The signal names a process, and can arrive after the transaction has ended.
 func (k *stateKeeper) reserveCancellableBackend() {
 	t := &k.transaction
-	if start := t.timing.start; !start.IsZero() && t.tenant != nil && t.tenant.MayCancelWriter(start) && time.Since(start) >= minCancellableAge {
+	if start := t.timing.start; !start.IsZero() && k.mayCancelWriter(start) && time.Since(start) >= minCancellableAge {
 		k.backend.IsProcessChanged = true
 	}
 }
 
 func newCancelledWriterError() *pgconn.PgError {
-	return addHint(newFatalError(pgerrcode.SerializationFailure, "the transaction was rolled back because it delayed the tenant's cutover"),
+	return addHint(newFatalError(pgerrcode.SerializationFailure, "the transaction was rolled back because it delayed a tenant's cutover"),
 		"Reconnect and retry the transaction.")
 }

@@ -111,6 +111,8 @@ type round struct {
 	isComplete bool
 	// hasStandbyBarrier means that the standby has caught up since the request arrived.
 	hasStandbyBarrier bool
+	// standbyOwnership is what the standby's results rest on.
+	standbyOwnership pool.Ownership
 	// noticeDeadline is when a notice in the output must be delivered, or zero.
 	noticeDeadline time.Time
 	// committingTenants has the session's tenant at each translated COMMIT that has not completed.

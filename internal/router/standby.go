@@ -38,6 +38,9 @@ func (a *attacher) waitForStandby() error {
 		return nil
 	}
 	a.round.hasStandbyBarrier = true
+	if tenant := a.transaction.tenant; tenant != nil {
+		a.round.standbyOwnership = pool.Ownership{Tenant: tenant.Key, Epoch: max(a.route.Epoch, a.minimumEpoch)}
+	}
 	if err := a.standby.WaitForReplay(); err == nil {
 		return nil
 	}
@@ -47,9 +50,10 @@ func (a *attacher) waitForStandby() error {
 	return a.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the standby that runs this transaction has fallen behind"), "Retry the transaction."))
 }
 
-// confirmStandbyResults delays results until a later read on the primary cannot return older data.
+// confirmStandbyResults delays results until a later read on the primary cannot return older data. It also repeats the guard,
+// because no mover waits for a standby's readers before it changes or purges an old copy.
 func (e *exchange) confirmStandbyResults() error {
-	if e.standby == nil || !e.round.hasStandbyBarrier || !e.round.hasPassedGuard || e.standby.WaitForVisibility() == nil {
+	if e.standby == nil || !e.round.hasStandbyBarrier || !e.round.hasPassedGuard || e.standby.WaitForVisibility(e.round.standbyOwnership) == nil {
 		return nil
 	}
 	if e.round.isReplayable {

@@ -36,8 +36,8 @@ func (transfer Transfer) MovePositions(ctx context.Context, attempt domain.Attem
 	} else if err != nil {
 		return fmt.Errorf("exhaust the tenant's sequences on the source: %w", err)
 	}
-	// setval cannot be rolled back, so the lease check precedes it.
-	script := []string{"SET LOCAL synchronous_commit = on", fence.GetLeaseCheckSQL(transfer.Lease)}
+	// setval cannot be rolled back, so the check precedes it.
+	script := []string{"SET LOCAL synchronous_commit = on", fence.FormatAttemptLockSQL(transfer.Lease, attempt)}
 	for _, row := range results[len(results)-1].Rows {
 		script = append(script, string(row[0]))
 	}

@@ -2,10 +2,13 @@ package fleet
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"slices"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/fence"
 )
 
 // lockHolderSQL describes a client's transaction that has blocked a statement of Cellshift for 2 s, or returns ”.
@@ -25,6 +28,14 @@ func (m *monitor) sampleLockWaits(ctx context.Context, s session) (err error) {
 		err = s.QueryRow(ctx, lockHolderSQL).Scan(&holder)
 	}
 	m.updateStatus(func(status *authorityv1.CellStatus) { status.LockHolder = holder })
+	return errors.Join(err, terminateUnauthorizedFreezes(ctx, s))
+}
+
+func terminateUnauthorizedFreezes(ctx context.Context, s session) error {
+	roleNames, err := fence.TerminateUnauthorizedFreezes(ctx, s.Conn)
+	if len(roleNames) > 0 {
+		slog.Warn("terminated sessions that had frozen a tenant with its advisory lock", "cell", s.name, "roles", roleNames)
+	}
 	return err
 }
 

@@ -97,7 +97,8 @@ BEGIN
     FOUND := pg_catalog.set_config('cellshift.max_wait_ms', max_wait_ms::pg_catalog.text, true) IS NULL;
     SELECT (SELECT generations[0] FROM cellshift.admission_generation) INTO generation FROM cellshift.ownership AS o
     WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid
-        AND o.state OPERATOR(pg_catalog.=) 'active' AND o.epoch OPERATOR(pg_catalog.>=) minimum_epoch AND cellshift.require_confirmed_server();
+        AND o.state OPERATOR(pg_catalog.=) 'active' AND o.epoch OPERATOR(pg_catalog.>=) minimum_epoch AND cellshift.require_confirmed_server()
+        AND (o.epoch OPERATOR(pg_catalog.<=) 2 OR NOT cellshift.has_returned($1));
     IF NOT FOUND THEN
         RETURN cellshift.resolve_admission($1, minimum_epoch);
     END IF;

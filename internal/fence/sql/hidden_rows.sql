@@ -1,7 +1,7 @@
 -- The row security of tables with hide_unowned.
 
 -- True if the text of a statement shows that a hidden row cannot make it skip a write that it aims at that row: it
--- only reads, or its one write takes whatever rows SKIP LOCKED offers. A keyword in a literal or a comment counts as a write.
+-- only reads, or its one write takes whatever rows SKIP LOCKED offers. Every keyword counts, wherever it is.
 CREATE OR REPLACE FUNCTION cellshift.may_skip_rows(statement text) RETURNS boolean
 LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE RETURN
     CASE regexp_count(regexp_replace(statement COLLATE "C", E'\\mfor\\s+(no\\s+key\\s+)?update\\M', '', 'gi'), E'\\m(insert|update|delete|merge|execute)\\M', 1, 'i')
@@ -11,6 +11,12 @@ LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE RETURN
             -- A write in a WITH clause that precedes SKIP LOCKED is independent of it.
             AND statement COLLATE "C" !~* E'\\(\\s*(insert|update|delete|merge)\\M.*\\)\\s*select\\M.*\\mskip\\s+locked\\M'
         ELSE false END;
+
+-- The statement without its literals, quoted names and comments. It is unchanged if it has an escaped quote, a dollar quote or a nested comment.
+CREATE OR REPLACE FUNCTION cellshift.remove_quoted_text(statement text) RETURNS text
+LANGUAGE sql IMMUTABLE STRICT PARALLEL SAFE RETURN (
+    SELECT CASE WHEN strpos(statement COLLATE "C", E'\\''') > 0 OR remainder ~ '[$][^0-9]|/[*]' THEN statement ELSE remainder END
+    FROM regexp_replace(statement COLLATE "C", E'''[^'']*''|"[^"]*"|--[^\n\r]*|/[*]([^*]*[^*/])?[*]/', ' ', 'g') AS remainder);
 
 -- The tenants whose copies the calling statement must not see. A policy cannot tell the target of a write from a subquery, so a
 -- statement that can write sees the tenants that have left: it would otherwise match no row and commit, where the fence must refuse it.
@@ -24,7 +30,7 @@ BEGIN
     IF EXISTS (SELECT FROM cellshift.ownership WHERE has_departed) THEN
         -- The first line is this function. Only PL/pgSQL quotes a calling statement, so that of another function stays unknown.
         GET DIAGNOSTICS call_stack = PG_CONTEXT;
-        hides_departed := cellshift.may_skip_rows(CASE WHEN strpos(call_stack, E'\n') = 0 THEN current_query()
+        hides_departed := cellshift.may_skip_rows(CASE WHEN strpos(call_stack, E'\n') = 0 THEN cellshift.remove_quoted_text(current_query())
             WHEN split_part(call_stack, E'\n', 2) LIKE 'SQL statement "%' THEN call_stack END);
     END IF;
     RETURN ARRAY(SELECT tenant FROM cellshift.ownership WHERE state IN ('sealed', 'importing') AND (NOT has_departed OR hides_departed)

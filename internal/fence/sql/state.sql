@@ -111,6 +111,15 @@ BEGIN
         HINT = 'Look up the route of the tenant and retry the transaction.';
 END $$;
 
+-- True if the tenant may have left and returned during this transaction, which can then have read its old copy. A lock or a setting
+-- cannot show that: a standby's lock delays no mover, and a rollback to a savepoint removes both. A time in the future is another server's.
+CREATE OR REPLACE FUNCTION cellshift.has_returned(tenant_key text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM cellshift.tenant_return WHERE tenant OPERATOR(pg_catalog.=) tenant_key COLLATE pg_catalog."C"
+        AND import_time OPERATOR(pg_catalog.>=) pg_catalog.transaction_timestamp() AND import_time OPERATOR(pg_catalog.<=) pg_catalog.clock_timestamp());
+END $$;
+
 -- Returns false, or raises a refusal, unless the cell owns the tenant. The key is a
 -- client's text, so another spelling of a registered key must not pass as a sign-up.
 CREATE OR REPLACE FUNCTION cellshift.resolve_ownership(tenant_key text, raises_refusal boolean) RETURNS boolean
@@ -133,6 +142,9 @@ BEGIN
         LOCK TABLE cellshift.export_reader IN ACCESS SHARE MODE;
         current_state := cellshift.get_state(tenant_key);
     END IF;
+    IF current_state IN ('active', 'exporting') AND cellshift.has_returned(tenant_key) THEN
+        current_state := 'stale';
+    END IF;
     IF current_state IN ('active', 'exporting') THEN
         RETURN true;
     ELSIF raises_refusal THEN
@@ -147,15 +159,19 @@ LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
     visible_state pg_catalog.text;
     confirmed_timeline integer;
+    known_epoch bigint;
 BEGIN
     IF max_wait_ms IS NOT NULL THEN
         FOUND := pg_catalog.set_config('cellshift.max_wait_ms', max_wait_ms::pg_catalog.text, true) IS NULL;
     END IF;
-    SELECT o.state, o.timeline INTO visible_state, confirmed_timeline FROM cellshift.ownership AS o
+    SELECT o.state, o.timeline, o.epoch INTO visible_state, confirmed_timeline, known_epoch FROM cellshift.ownership AS o
     WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid AND cellshift.require_confirmed_server();
     -- The transaction can outlast a whole move. It still sees the tenant's rows (list_hidden_tenants), and the shared rows that it creates are the tenant's (assign_new_row).
     FOUND := pg_catalog.set_config('cellshift.checked_tenant', $1, true) IS NULL;
-    IF visible_state OPERATOR(pg_catalog.=) 'active' THEN
+    -- A tenant that has returned has moved twice.
+    IF known_epoch OPERATOR(pg_catalog.>) 2 AND cellshift.has_returned($1) THEN
+        visible_state := NULL;
+    ELSIF visible_state OPERATOR(pg_catalog.=) 'active' THEN
         RETURN;
     ELSIF visible_state OPERATOR(pg_catalog.=) 'exporting' THEN
         -- The state that admits the reader must be read after the lock, or a later search for readers could miss it.

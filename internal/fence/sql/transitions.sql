@@ -192,6 +192,8 @@ BEGIN
     IF status.state <> 'importing' OR status.epoch < route_epoch THEN
         UPDATE cellshift.ownership SET state = 'importing', epoch = route_epoch WHERE tenant = tenant_key;
         UPDATE cellshift.lease SET sealed_attempt = NULL, drained_attempt = NULL, begun_attempt = NULL, has_retained_rows = has_old_copy WHERE tenant = tenant_key;
+        INSERT INTO cellshift.tenant_return SELECT tenant_key, clock_timestamp() WHERE status.has_departed
+        ON CONFLICT (tenant) DO UPDATE SET import_time = excluded.import_time;
         PERFORM cellshift.refresh_import_flag();
         PERFORM cellshift.count_move(tenant_key);
     END IF;

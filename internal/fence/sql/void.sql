@@ -15,6 +15,17 @@ BEGIN
     PERFORM cellshift.check_not_void(tenant_key, attempt);
 END $$;
 
+-- Precedes a change of the target that no rollback undoes. Successive attempts share a lease, and the row lock delays the next one's begin_attempt.
+CREATE OR REPLACE FUNCTION cellshift.lock_attempt(tenant_key text, route_epoch bigint, held_generation bigint, attempt bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM cellshift.check_lease(tenant_key, route_epoch, held_generation);
+    PERFORM FROM cellshift.lease WHERE tenant = tenant_key AND begun_attempt = attempt FOR SHARE;
+    IF NOT FOUND THEN
+        PERFORM cellshift.require_status(cellshift.get_status(tenant_key), false);
+    END IF;
+END $$;
+
 -- Only the incarnation that began the attempt can show that it was never activated.
 CREATE OR REPLACE FUNCTION cellshift.check_voidable(status cellshift.status, route_epoch bigint, attempt bigint) RETURNS void
 LANGUAGE plpgsql AS $$

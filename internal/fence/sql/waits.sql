@@ -58,12 +58,14 @@ BEGIN
 END $$;
 
 -- Terminates a session unless its transaction is younger than began_before. A signal names only a process, so this
--- check leaves the shortest possible time in which the session can begin another transaction.
+-- check leaves the shortest possible time in which the session can begin another transaction. A commit is spared, since the signal
+-- would end its wait for the synchronous standbys, and make it visible before they have it.
 CREATE OR REPLACE FUNCTION cellshift.terminate_transaction(session_pid integer, began_before timestamptz) RETURNS boolean
 LANGUAGE plpgsql STRICT AS $$
 BEGIN
     PERFORM pg_stat_clear_snapshot();
-    RETURN coalesce((SELECT CASE WHEN xact_start < began_before THEN pg_terminate_backend(pid) END FROM pg_stat_get_activity(session_pid)), false);
+    RETURN coalesce((SELECT CASE WHEN xact_start < began_before AND coalesce(wait_event, '') !~* '^(SyncRep|WAL)' THEN pg_terminate_backend(pid) END
+        FROM pg_stat_get_activity(session_pid)), false);
 END $$;
 
 -- Terminates the writers of at least minimum_age, only while a freeze waits for them, and returns their descriptions.
@@ -82,6 +84,19 @@ BEGIN
         SELECT array_agg(writer_pid) FILTER (WHERE NOT is_blocked), array_agg(writer_description) FILTER (WHERE NOT is_blocked), coalesce(bool_or(is_blocked), false)
         INTO pids, descriptions, has_skipped FROM classified;
         descriptions := ARRAY(SELECT description FROM unnest(pids, descriptions) AS selected(pid, description) WHERE cellshift.terminate_transaction(pid, listed_at));
+    END IF;
+END $$;
+
+-- Terminates the sessions of other roles that hold or request the lock of a freeze, and returns their roles. An advisory lock needs no privilege.
+CREATE OR REPLACE FUNCTION cellshift.terminate_unauthorized_freezes() RETURNS SETOF name
+LANGUAGE plpgsql AS $$
+DECLARE
+    write_locks bigint[] := ARRAY(SELECT cellshift.get_write_lock(tenant) FROM cellshift.ownership WHERE state = 'exporting');
+BEGIN
+    IF write_locks <> '{}' THEN
+        RETURN QUERY SELECT usename FROM pg_stat_activity, pg_namespace
+        WHERE CASE WHEN nspname = 'cellshift' AND NOT pg_has_role(usesysid, nspowner, 'MEMBER')
+            AND pid = ANY (ARRAY(SELECT pid FROM cellshift.advisory_lock WHERE is_exclusive AND key = ANY (write_locks))) THEN pg_terminate_backend(pid) END;
     END IF;
 END $$;
 

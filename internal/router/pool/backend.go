@@ -98,6 +98,8 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	// PGOPTIONS, PGTZ and PGTARGETSESSIONATTRS of the router's environment must not reach its clients.
 	config.RuntimeParams, config.ValidateConnect = pg.GetKeepaliveSettings(), nil
 	config.RuntimeParams["application_name"] = query.Get("application_name")
+	// The server then ends a statement whose connection the router has closed.
+	config.RuntimeParams["client_connection_check_interval"] = "500ms"
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	conn, err := pgconn.ConnectConfig(ctx, config)

@@ -43,16 +43,21 @@ func (g *Group) SelectStandby() *Server {
 // WaitForReplay returns once the standby has replayed all that the primary had written when the
 // call began. A statement that starts afterwards sees every earlier commit, and an earlier seal.
 func (s *Server) WaitForReplay() error {
-	return s.replayBarrier.waitForCheck(s, (*Server).runReplayBarrier)
+	_, err := s.replayBarrier.waitForCheck(s, (*Server).runReplayBarrier)
+	return err
 }
 
 // WaitForVisibility returns once every commit that the standby showed when the call began is visible
-// on the primary, which sends a commit to its standbys before it makes the commit visible.
-func (s *Server) WaitForVisibility() error {
-	return s.visibilityBarrier.waitForCheck(s, (*Server).runVisibilityBarrier)
+// on the primary, which sends a commit to its standbys before it makes the commit visible. It fails if ownership has ended by then.
+func (s *Server) WaitForVisibility(ownership Ownership) error {
+	batch, err := s.visibilityBarrier.waitForCheck(s, (*Server).runVisibilityBarrier, ownership)
+	if err == nil && !batch.ownerships[ownership] {
+		return errOwnershipEnded
+	}
+	return err
 }
 
-func (s *Server) runReplayBarrier(primary *Server) error {
+func (s *Server) runReplayBarrier(primary *Server, _ ownershipSet) error {
 	row, err := primary.queryRow("SELECT pg_catalog.pg_current_wal_insert_lsn(), " + primaryTimelineSQL)
 	if err != nil {
 		return err
@@ -76,7 +81,10 @@ func (s *Server) runReplayBarrier(primary *Server) error {
 	})
 }
 
-func (s *Server) runVisibilityBarrier(primary *Server) error {
+func (s *Server) runVisibilityBarrier(primary *Server, ownerships ownershipSet) error {
+	if err := ownerships.removeEnded(primary); err != nil {
+		return err
+	}
 	row, err := primary.queryRow("SELECT pg_catalog.pg_current_snapshot() WHERE NOT pg_catalog.pg_is_in_recovery() UNION ALL SELECT NULL")
 	if err != nil {
 		return err
@@ -113,7 +121,7 @@ func pollUntilTrue(queryRow func() ([]string, error)) error {
 	return errBarrierTimeout
 }
 
-type barrierCheck func(standby, primary *Server) error
+type barrierCheck func(standby, primary *Server, ownerships ownershipSet) error
 
 // barrier runs one check for all the callers that arrived before the check began.
 type barrier struct {
@@ -126,19 +134,24 @@ type barrier struct {
 type barrierBatch struct {
 	done chan struct{}
 	err  error
+	// ownerships has those of the callers. The check can remove some.
+	ownerships ownershipSet
 }
 
-func (b *barrier) waitForCheck(standby *Server, check barrierCheck) error {
+func (b *barrier) waitForCheck(standby *Server, check barrierCheck, ownerships ...Ownership) (*barrierBatch, error) {
 	b.mutex.Lock()
 	if b.batches == nil {
 		b.batches = make(chan *barrierBatch, 1)
 		go b.serveBatches(standby.ctx, standby, check)
 	}
 	if b.next == nil {
-		b.next = &barrierBatch{done: make(chan struct{})}
+		b.next = &barrierBatch{done: make(chan struct{}), ownerships: ownershipSet{}}
 		b.batches <- b.next
 	}
 	batch := b.next
+	for _, ownership := range ownerships {
+		batch.ownerships[ownership] = true
+	}
 	b.mutex.Unlock()
 	// The timeout covers a running check and that of this batch. It ends the wait when a server hangs.
 	timeout := time.NewTimer(3 * barrierTimeout)
@@ -152,7 +165,7 @@ func (b *barrier) waitForCheck(standby *Server, check barrierCheck) error {
 	if err != nil {
 		standby.MarkLagging()
 	}
-	return err
+	return batch, err
 }
 
 // MarkLagging makes SelectStandby avoid the server for a while.
@@ -168,7 +181,7 @@ func (b *barrier) serveBatches(ctx context.Context, standby *Server, check barri
 			primary, err := standby.group.GetPrimary()
 			batch.err = err
 			if err == nil {
-				batch.err = check(standby, primary)
+				batch.err = check(standby, primary, batch.ownerships)
 			}
 			close(batch.done)
 			continue

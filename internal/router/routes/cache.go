@@ -55,6 +55,8 @@ type Cache struct {
 	isSynchronized atomic.Bool
 	// currentAt is when the stream last showed that the cache had every change.
 	currentAt atomic.Pointer[time.Time]
+	// cancellationEnds has, for each cell, a time after the latest attempt that may terminate its writers.
+	cancellationEnds atomic.Pointer[map[domain.CellName]time.Time]
 
 	mutex   sync.RWMutex
 	tenants map[domain.TenantKey]*Tenant
@@ -70,6 +72,7 @@ func NewCache(client *apiclient.Client) *Cache {
 		loginChecks: map[domain.TenantKey]LoginCheck{}, loginChecksChanged: make(chan struct{}, 1),
 	}
 	cache.cells.Store(&map[domain.CellName]*Cell{})
+	cache.cancellationEnds.Store(&map[domain.CellName]time.Time{})
 	return cache
 }
 
@@ -257,6 +260,7 @@ func (c *Cache) updateRoute(route *cellshiftv1.Route) *Tenant {
 		tenant = &Tenant{Key: key}
 		c.tenants[key] = tenant
 	}
+	c.recordCancellation(route)
 	tenant.applyRoute(route)
 	c.updateLoginCheck(tenant, route)
 	return tenant

@@ -76,18 +76,10 @@ type Tenant struct {
 	isRemoved atomic.Bool
 	users     atomic.Pointer[[]*auth.User]
 	mutex     sync.Mutex
-	// cancellationEnd follows the latest attempt that may terminate the tenant's writers.
-	cancellationEnd atomic.Pointer[time.Time]
 }
 
 // GetRoute returns the current route.
 func (t *Tenant) GetRoute() *Route { return t.route.Load() }
-
-// MayCancelWriter reports whether a mover can have terminated a writer that began at start.
-func (t *Tenant) MayCancelWriter(start time.Time) bool {
-	end := t.cancellationEnd.Load()
-	return end != nil && start.Before(*end)
-}
 
 // IsRemoved reports that the entry no longer receives updates, and the key must be looked up again.
 func (t *Tenant) IsRemoved() bool { return t.isRemoved.Load() }
@@ -159,9 +151,6 @@ func (t *Tenant) applyRoute(update *cellshiftv1.Route) {
 		route.longHoldDeadline = previous.longHoldDeadline
 	default:
 		route.longHoldDeadline = time.Now().Add(time.Duration(hold.GetDurationMs()) * time.Millisecond)
-		if hold.GetCancelsWriters() {
-			t.cancellationEnd.Store(new(route.longHoldDeadline.Add(domain.MaxWriteWait)))
-		}
 	}
 	t.replaceRoute(route)
 }
