@@ -3,6 +3,7 @@ package global
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -61,6 +62,16 @@ func FindConflicts(ctx context.Context, home Member, replicas []Member, prefersH
 			if conflict != "" {
 				conflicts = append(conflicts, conflict)
 				break
+			}
+		}
+		for _, member := range joining {
+			keys, err := listDeletedKeys(ctx, table, home, member)
+			if err != nil {
+				return fmt.Errorf("compare global table %s: %w", table.Name, err)
+			}
+			if len(keys) > 0 {
+				conflicts = append(conflicts, fmt.Sprintf("table %s has rows on %s with keys that the home has deleted; insert them on the home, or delete them; found %d, such as %s",
+					table.Name, member.Name, len(keys), formatSamples(keys)))
 			}
 		}
 	}
@@ -124,6 +135,23 @@ func checkCopies(ctx context.Context, member Member, table *tenancy.Table, home 
 	return err
 }
 
+// listDeletedKeys returns the keys of member's rows that the home lacks, and of which its log has a deletion.
+func listDeletedKeys(ctx context.Context, homeTable *tenancy.Table, home, member Member) (keys []rowKey, err error) {
+	var hasLog bool
+	if err := home.Conn.QueryRow(ctx, `SELECT to_regclass('cellshift.global_change') IS NOT NULL`).Scan(&hasLog); err != nil || !hasLog {
+		return nil, err
+	}
+	err = home.Conn.QueryRow(ctx, `SELECT array_agg(DISTINCT key::text) FROM cellshift.global_change WHERE relation = $1::oid AND operation = 'D'`, homeTable.OID).Scan(&keys)
+	if err != nil {
+		return nil, err
+	}
+	side, unpaired := &cellTable{Relation: homeTable.GetRelation(), Definition: newDefinition(homeTable)}, &table{}
+	if keys, err = unpaired.listAbsentKeys(ctx, home.Conn, side, keys); err != nil {
+		return nil, err
+	}
+	return queryTexts(ctx, member.Conn, unpaired.selectByReference(side, parentAlias, "true"), keys)
+}
+
 // findIndexConflict keeps the values of all members but the last in memory.
 func findIndexConflict(ctx context.Context, table *tenancy.Table, index tenancy.UniqueIndex, members []Member, prefersHome bool) (description string, err error) {
 	if index.Exclusion {
@@ -131,19 +159,30 @@ func findIndexConflict(ctx context.Context, table *tenancy.Table, index tenancy.
 	}
 	values, conflictCount := map[digest]uniqueValue{}, 0
 	var samples []string
+	// unresolved has the conflicts between two replicas' rows with one key, which --prefer-home resolves only if the home has that key.
+	unresolved := map[rowKey]string{}
 	for memberIndex, member := range members {
 		isHome := memberIndex == len(members)-1
 		var valueDigest, rowDigest []byte
 		var key rowKey
 		rows, _ := member.Conn.Query(ctx, getUniqueValuesSQL(member, table, index, members), pgx.QueryExecModeExec) // ForEachRow reports the error.
 		_, err := pgx.ForEachRow(rows, []any{&valueDigest, &key, &rowDigest}, func() error {
-			switch other, exists := values[digest(valueDigest)]; {
+			if isHome {
+				delete(unresolved, key)
+			}
+			other, exists := values[digest(valueDigest)]
+			describe := func() string {
+				return fmt.Sprintf("%s on %s and %s on %s", formatSamples([]rowKey{other.key}), other.cell, formatSamples([]rowKey{key}), member.Name)
+			}
+			switch {
 			case !exists && !isHome:
 				values[digest(valueDigest)] = uniqueValue{member.Name, key, digest(rowDigest)}
 			case exists && other.rowDigest != digest(rowDigest) && (!prefersHome || other.key != key):
 				if conflictCount++; len(samples) < maxSampleCount {
-					samples = append(samples, fmt.Sprintf("%s on %s and %s on %s", formatSamples([]rowKey{other.key}), other.cell, formatSamples([]rowKey{key}), member.Name))
+					samples = append(samples, describe())
 				}
+			case exists && other.rowDigest != digest(rowDigest) && !isHome:
+				unresolved[key] = describe()
 			}
 			return nil
 		})
@@ -151,9 +190,10 @@ func findIndexConflict(ctx context.Context, table *tenancy.Table, index tenancy.
 			return "", fmt.Errorf("cell %s: %w", member.Name, err)
 		}
 	}
-	if conflictCount == 0 {
+	if conflictCount += len(unresolved); conflictCount == 0 {
 		return "", nil
 	}
+	samples = append(samples, slices.Sorted(maps.Values(unresolved))...)[:min(conflictCount, maxSampleCount)]
 	return fmt.Sprintf("table %s has different rows with the same value of index %s; found %d, such as the keys %s", table.Name, index.Name, conflictCount, strings.Join(samples, ", ")), nil
 }
 

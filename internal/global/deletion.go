@@ -54,6 +54,18 @@ func (strict strictColumns) listDeletionBlockers(references []*tenancy.Reference
 	return blockers
 }
 
+// listCascadedTables returns the quoted names of the tables from which the cascades of references delete rows.
+func listCascadedTables(references []*tenancy.Reference) (names []string) {
+	references = slices.Clone(references)
+	for index := 0; index < len(references); index++ {
+		if current := references[index]; current.ForeignKey != nil && current.ForeignKey.OnDelete == tenancy.ActionCascade {
+			names = sliceutil.AppendDistinct(names, current.Child.Name.Quote())
+			references = sliceutil.AppendDistinct(references, current.Child.ReferencedBy...)
+		}
+	}
+	return names
+}
+
 // getRequiredAction returns an action that cannot fail: the foreign key's own, or else the one that deletes the fewest rows.
 func (strict strictColumns) getRequiredAction(origin *tenancy.Reference) tenancy.ReferentialAction {
 	isNotNull := slices.ContainsFunc(origin.Columns, func(column tenancy.Column) bool { return slices.Contains(strict[origin.Child.OID], column.Name) })

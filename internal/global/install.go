@@ -34,17 +34,22 @@ const createTriggerSQL = `
 	CREATE OR REPLACE TRIGGER @name@ @events@ ON @table@ FOR EACH @level@ EXECUTE FUNCTION cellshift.@function@();
 	SELECT cellshift.enable_trigger(@oid@, @name_literal@, 'A') WHERE '@mode@' = 'A';`
 
-// registerTableSQL lets the home win in a table that a migration has created after its rule, and may have seeded on every cell.
+// registerTableSQL recognizes a table that a migration has put in the place of a replicated one, or has created after its rule.
+// The former gets a signature that no comparison yields. A table that has had another name with a rule keeps its own rows.
 const registerTableSQL = `
 	SELECT cellshift.advance_global_sequences(@oid@) FROM cellshift.global_state
 	WHERE is_home AND NOT EXISTS (SELECT FROM cellshift.global_table WHERE relation = @oid@);
-	INSERT INTO cellshift.global_table AS stored (relation, definition, prefers_home) SELECT @oid@, @definition@, @name@ = ANY (missing_tables) FROM cellshift.global_state
+	INSERT INTO cellshift.global_table AS stored (relation, definition, signature, is_created)
+	SELECT @oid@, @definition@, CASE WHEN cellshift.quote_table(@oid@) = ANY (replicated_tables) THEN '' END,
+		@name@ = ANY (missing_tables) AND (SELECT count(*) <= 1 FROM cellshift.classified_table WHERE relation = @oid@) FROM cellshift.global_state
 	ON CONFLICT (relation) DO UPDATE SET definition = excluded.definition;`
 
 // resetSQL forgets everything that belongs to another home.
 const resetSQL = `
 	WITH former AS (DELETE FROM cellshift.global_state WHERE (home_cell, is_home) <> (@home@, @is_home@) RETURNING 1),
 	tables AS (DELETE FROM cellshift.global_table WHERE EXISTS (TABLE former)),
+	replicas AS (DELETE FROM cellshift.global_replica WHERE EXISTS (TABLE former)),
+	deleted_keys AS (DELETE FROM cellshift.global_deleted_key WHERE EXISTS (TABLE former)),
 	changes AS (DELETE FROM cellshift.global_change WHERE EXISTS (TABLE former))
 	DELETE FROM cellshift.global_checkpoint WHERE EXISTS (TABLE former);`
 
@@ -81,7 +86,8 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		}
 	}
 	fragments := pg.Operands{"home": pg.QuoteLiteral(home), "is_home": strconv.FormatBool(home == name),
-		"missing": pg.QuoteArray(sliceutil.Map(schema.Missing, tenancy.TableName.String))}
+		"missing": pg.QuoteArray(sliceutil.Map(schema.Missing, tenancy.TableName.String)),
+		"names":   pg.QuoteArray(append(sliceutil.Map(schema.Missing, tenancy.TableName.Quote), sliceutil.Map(ListTables(schema), func(table *tenancy.Table) string { return table.Name.Quote() })...))}
 	err = fence.ExecuteDDL(ctx, conn, pg.FormatSQL(resetSQL+`INSERT INTO cellshift.global_state (home_cell, is_home) SELECT @home@, @is_home@ WHERE @home@ <> '' ON CONFLICT DO NOTHING`, fragments))
 	if err != nil {
 		return fmt.Errorf("record the home of the global tables: %w", err)
@@ -104,6 +110,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 	failures = append(failures, MaintainLog(ctx, conn, DefaultRetention))
 	return errors.Join(append(failures, fence.ExecuteDDL(ctx, conn, dropUnusedFunctionsSQL+pg.FormatSQL(`
 		DELETE FROM cellshift.global_table WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation);
+		UPDATE cellshift.global_state SET replicated_tables = ARRAY(SELECT unnest(replicated_tables) INTERSECT SELECT unnest(@names@::text[])) WHERE NOT replicated_tables <@ @names@;
 		UPDATE cellshift.global_state SET missing_tables = @missing@ WHERE missing_tables <> @missing@`, fragments)))...)
 }
 
@@ -178,7 +185,7 @@ func Uninstall(ctx context.Context, conn *pgx.Conn) error {
 
 // PreferHome lets the first comparison of each table on a replica replace the rows that differ from the home's.
 func PreferHome(ctx context.Context, querier pg.Querier) error {
-	if _, err := querier.Exec(ctx, `UPDATE cellshift.global_table SET prefers_home = true WHERE signature IS NULL`); err != nil {
+	if _, err := querier.Exec(ctx, `UPDATE cellshift.global_table SET prefers_home = true, is_created = false WHERE signature IS NULL`); err != nil {
 		return fmt.Errorf("let the home's rows replace those that differ: %w", err)
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -56,17 +55,13 @@ func (batch *batch) mergeRows(ctx context.Context, keys map[*table][]rowKey) err
 // insertOnHome fails if the home has gained one of keys since the comparison.
 func (batch *batch) insertOnHome(ctx context.Context, table *table, keys []rowKey, scope pg.ExpressionContext) error {
 	sql := table.formatSQL(table.home, `INSERT INTO @name@ (@columns@) OVERRIDING SYSTEM VALUE SELECT @values@ FROM @input@ RETURNING ''`)
-	for page := range slices.Chunk(keys, keysPerStatement) {
-		rows, err := table.readRows(ctx, batch.replica, table.replica, page)
-		if err == nil {
-			err = runWithCode(ctx, batch.home, scope, func() error {
-				_, err := queryTexts(ctx, batch.home, sql, rows)
-				return err
-			})
-		}
-		if err != nil {
+	if err := table.readRows(ctx, batch.replica, table.replica, keys, func(rows []rowText) error {
+		return runWithCode(ctx, batch.home, scope, func() error {
+			_, err := queryTexts(ctx, batch.home, sql, rows)
 			return err
-		}
+		})
+	}); err != nil {
+		return err
 	}
 	_, err := batch.home.Exec(ctx, "SELECT cellshift.advance_global_sequences($1::oid)", table.home.OID)
 	return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -38,6 +39,16 @@ func MaintainLog(ctx context.Context, querier pg.Querier, retention Retention) e
 	_, err := querier.Exec(ctx, `SELECT cellshift.maintain_global_log($1, $2, $3) FROM cellshift.global_state WHERE is_home`, retention.MaxAge, retention.MaxEntryCount, retention.TombstoneAge)
 	if err != nil {
 		return fmt.Errorf("maintain the log of global tables: %w", err)
+	}
+	return nil
+}
+
+// SetReplicas records on the home the cells that must apply a deletion before its key can be inserted again. names can include the home.
+func SetReplicas(ctx context.Context, querier pg.Querier, names []domain.CellName) error {
+	_, err := querier.Exec(ctx, `WITH removed AS (DELETE FROM cellshift.global_replica WHERE cell_name <> ALL ($1::text[]))
+		INSERT INTO cellshift.global_replica SELECT name FROM cellshift.global_state, unnest($1::text[]) name WHERE is_home AND name <> home_cell ON CONFLICT DO NOTHING`, names)
+	if err != nil {
+		return fmt.Errorf("record the replicas of global tables: %w", err)
 	}
 	return nil
 }

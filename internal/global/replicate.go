@@ -20,9 +20,10 @@ const (
 	// idlePollCount is the number of polls without a change after which a synchronization checks the catalogs and counts a cycle.
 	idlePollCount = 5
 	// takeoverTimeout is how long another mover may hold a replica without completing a cycle.
-	takeoverTimeout = 2 * time.Second
-	minRetryDelay   = 100 * time.Millisecond
-	maxRetryDelay   = time.Second
+	takeoverTimeout    = 2 * time.Second
+	maxTakeoverTimeout = time.Hour
+	minRetryDelay      = 100 * time.Millisecond
+	maxRetryDelay      = time.Second
 	// minLockTimeout is below the default deadlock_timeout, so that the replicator is rolled back instead of the application.
 	// The timeout doubles with each failure, until it exceeds the transactions that hold a row.
 	minLockTimeout = 700 * time.Millisecond
@@ -67,6 +68,11 @@ type replicator struct {
 	mergedKeys map[string]map[rowKey]bool
 	// failureCount is the number of consecutive sessions without a synchronization.
 	failureCount int
+	// takeoverCount is the number of holders that this mover has terminated since it first read observedCycle.
+	takeoverCount int
+	observedCycle int64
+	// hasClearFlag is true if this session has cleared cellshift.global_reinsertion_flag, and has not set it since.
+	hasClearFlag bool
 }
 
 // Replicate keeps a replica current until ctx ends. It records each failure in the replica, and retries.
@@ -92,7 +98,7 @@ func Replicate(ctx context.Context, link Link) {
 }
 
 func (worker *replicator) runSessions(ctx context.Context) (err error) {
-	worker.contexts = nil
+	worker.contexts, worker.hasClearFlag = nil, false
 	worker.replica, err = openSession(ctx, worker.Replica, getLockTimeoutSQL(worker.failureCount))
 	if err != nil {
 		return err
@@ -126,8 +132,9 @@ func openSession(ctx context.Context, cell Cell, settingsSQL string) (*pgx.Conn,
 }
 
 // lockReplica waits for the replicator's lock. It terminates a holder that completes no cycle, since that mover may hang.
+// Each termination doubles the timeout, so that two movers do not interrupt a long synchronization forever.
 func (worker *replicator) lockReplica(ctx context.Context) error {
-	previousCycle, progressTime := int64(-1), time.Now()
+	progressTime := time.Now()
 	for {
 		var isLocked bool
 		var cycle int64
@@ -135,9 +142,10 @@ func (worker *replicator) lockReplica(ctx context.Context) error {
 		if err != nil || isLocked {
 			return err
 		}
-		if cycle != previousCycle {
-			previousCycle, progressTime = cycle, time.Now()
-		} else if time.Since(progressTime) > takeoverTimeout {
+		if cycle != worker.observedCycle {
+			worker.observedCycle, worker.takeoverCount, progressTime = cycle, 0, time.Now()
+		} else if time.Since(progressTime) > backoff.GetDelay(takeoverTimeout, maxTakeoverTimeout, worker.takeoverCount) {
+			worker.takeoverCount, progressTime = worker.takeoverCount+1, time.Now()
 			_, err = worker.replica.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM cellshift.advisory_lock WHERE key = `+replicatorLockSQL)
 		}
 		if err := errors.Join(err, pg.Sleep(ctx, minRetryDelay)); err != nil {

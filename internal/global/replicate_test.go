@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -56,7 +57,6 @@ func TestRandomWritesAreReplicated(t *testing.T) {
 				case choice < 4:
 					exists[id], membershipCounts[id] = choice == 2, 0
 					run(home, deleteSQL+map[bool]string{true: insertSQL}[exists[id]])
-					run(replica, "SELECT cellshift.wait_for_global_tables()") // The key is used again.
 				case choice < 6:
 					run(home, `UPDATE users u SET email = other.email FROM users other WHERE (u.id, other.id) IN ((@id@, @other@), (@other@, @id@))`)
 				default:
@@ -173,6 +173,7 @@ func TestReplicaBehindThePrunedLogComparesItsTables(t *testing.T) {
 	f.waitUntilCurrent()
 	f.replica.execSQL("INSERT INTO members (org, user_id) SELECT 1, generate_series(1, 4)")
 	stop()
+	require.NoError(t, SetReplicas(t.Context(), pgtest.Connect(t, f.home.AdminDSN), []domain.CellName{"home"})) // The reinsertion would wait for the replica.
 	f.home.execSQL("DELETE FROM users WHERE id IN (1, 2); INSERT INTO users VALUES (2); UPDATE users SET name = 'changed'; DELETE FROM credentials")
 	f.pruneLog(time.Hour)
 	require.Equal(t, 2, pgtest.QueryValue[int](t, f.home.AdminDSN, "SELECT count(*) FROM cellshift.global_change"))

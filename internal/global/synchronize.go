@@ -34,9 +34,14 @@ type entry struct {
 	Key           rowKey
 	Operation     string
 	IsTombstone   bool
+	// DeletionNumber, OldColumns and OldRow are empty except in a tombstone, and in one that every replica applied long ago.
+	DeletionNumber int64
+	OldColumns     []string
+	OldRow         string
 }
 
-const selectEntriesSQL = `SELECT transaction_id::text, token, relation::oid, coalesce(key::text, ''), operation, is_tombstone FROM `
+const selectEntriesSQL = `SELECT transaction_id::text, token, relation::oid, coalesce(key::text, ''), operation, is_tombstone,
+	coalesce(deletion_number, 0), old_columns, coalesce(old_row, '') FROM `
 
 // batch is one synchronization: a REPEATABLE READ transaction on the home, and a READ COMMITTED one on the replica.
 type batch struct {
@@ -50,6 +55,10 @@ type batch struct {
 	isMigrationOpen bool
 	// hasInsertions is true if a referenced table has gained a row.
 	hasInsertions bool
+	// replicatedNames is cellshift.global_state.replicated_tables, and unpairedTables has the home's tables with such a name that are not in tables.
+	replicatedNames []string
+	unpairedTables  []*cellTable
+	report          report
 }
 
 // errMerged ends a batch whose snapshot lacks the rows that it has just inserted on the home.
@@ -63,7 +72,8 @@ func (worker *replicator) synchronize(ctx context.Context) error {
 		current := &batch{replicator: worker}
 		var home string
 		err = worker.replica.QueryRow(ctx, `SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint, EXISTS (TABLE cellshift.open_migration),
-			coalesce((SELECT home_cell FROM cellshift.global_state WHERE NOT is_home), '')`).Scan(&startTime, &current.isMigrationOpen, &home)
+			coalesce((SELECT home_cell FROM cellshift.global_state WHERE NOT is_home), ''), (SELECT replicated_tables FROM cellshift.global_state)`).
+			Scan(&startTime, &current.isMigrationOpen, &home, &current.replicatedNames)
 		if err == nil && home != string(worker.Home.Name) {
 			err = fmt.Errorf("the controllers have not made cell %s a replica of cell %s yet", worker.Replica.Name, worker.Home.Name)
 		}
@@ -81,6 +91,9 @@ func (worker *replicator) synchronize(ctx context.Context) error {
 }
 
 func (batch *batch) run(ctx context.Context) error {
+	if err := batch.prepareReport(ctx); err != nil {
+		return err
+	}
 	if _, err := batch.home.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY"); err != nil {
 		return err
 	}
@@ -96,8 +109,11 @@ func (batch *batch) run(ctx context.Context) error {
 		}
 	}
 	batch.checksum = batch.to.Checksum
-	_, err := batch.home.Exec(ctx, "COMMIT")
-	return err
+	clear(batch.mergedKeys)
+	if _, err := batch.home.Exec(ctx, "COMMIT"); err != nil {
+		return err
+	}
+	return batch.sendReport(ctx)
 }
 
 func (batch *batch) readState(ctx context.Context) error {
@@ -119,10 +135,30 @@ func (batch *batch) readState(ctx context.Context) error {
 		return err
 	}
 	replicaTables, err := listCellTables(ctx, batch.replica)
-	if err == nil {
-		batch.tables, err = pairTables(homeTables, replicaTables)
+	if err != nil {
+		return err
 	}
-	return err
+	paired, err := pairTables(homeTables, replicaTables)
+	if err != nil {
+		return err
+	}
+	for _, current := range paired {
+		var isPostponed bool
+		if batch.isMigrationOpen && current.isJoining() && current.replica.IsCreated {
+			// The migration can still need the rows that it has inserted.
+			if err := batch.replica.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+current.replica.Relation+")", pgx.QueryExecModeExec).Scan(&isPostponed); err != nil {
+				return err
+			}
+		}
+		if !isPostponed {
+			current.needsComparison = current.needsComparison || current.replica.IsModified && !batch.isMigrationOpen
+			batch.tables = append(batch.tables, current)
+		}
+	}
+	batch.unpairedTables = slices.DeleteFunc(homeTables, func(home *cellTable) bool {
+		return !slices.Contains(batch.replicatedNames, home.Name) || slices.ContainsFunc(paired, func(current *table) bool { return current.home == home })
+	})
+	return nil
 }
 
 // readLog sets continuity and entries, and gives each table its part of them.
@@ -148,18 +184,26 @@ func (batch *batch) readLog(ctx context.Context) (err error) {
 	}
 	for _, current := range batch.entries {
 		switch table := tablesByOID[current.OID]; {
-		case table == nil || table.isJoining():
+		case table == nil:
+			if index := slices.IndexFunc(batch.unpairedTables, func(home *cellTable) bool { return home.OID == current.OID }); index >= 0 && current.IsTombstone {
+				return fmt.Errorf("global table %s has been replaced or dropped on cell %s, and waits for its triggers", batch.unpairedTables[index].Name, batch.Replica.Name)
+			}
+		case table.isJoining():
 		case current.Key == "":
 			table.needsComparison = true
 		default:
 			table.changed[current.Key] = true
-			table.operations[current.Key] += current.Operation
-			if current.IsTombstone {
-				table.tombstones[current.Key] = true
-			}
+			table.addEntry(current)
 		}
 	}
 	return nil
+}
+
+func (table *table) addEntry(added entry) {
+	table.operations[added.Key] += added.Operation
+	if first, exists := table.tombstones[added.Key]; added.IsTombstone && (!exists || added.DeletionNumber < first.DeletionNumber) {
+		table.tombstones[added.Key] = added
+	}
 }
 
 func (batch *batch) readEntries(ctx context.Context, fromSQL string, arguments ...any) ([]entry, error) {
@@ -209,7 +253,10 @@ func (batch *batch) recordPosition(ctx context.Context) error {
 		batch.to.Snapshot, batch.to.ChangeCount, batch.to.Checksum, batch.hasInsertions)
 	for _, current := range batch.tables {
 		if current.needsComparison {
-			statements.Queue(`UPDATE cellshift.global_table SET signature = $2, prefers_home = false WHERE relation = $1::oid`, current.replica.OID, current.getSignature())
+			statements.Queue(`UPDATE cellshift.global_table SET signature = $2, home_id = $3, prefers_home = false, is_created = false WHERE relation = $1::oid`,
+				current.replica.OID, current.getSignature(), current.home.ID)
+			statements.Queue(`UPDATE cellshift.global_state SET replicated_tables = replicated_tables || $1::text WHERE $1 <> ALL (replicated_tables)
+				AND EXISTS (SELECT FROM cellshift.global_table WHERE relation = $2::oid)`, current.replica.Name, current.replica.OID)
 		}
 	}
 	entries := batch.entries
@@ -226,13 +273,29 @@ func (batch *batch) recordPosition(ctx context.Context) error {
 	}
 	batch.prunedCount = batch.base.ChangeCount
 	for page := range slices.Chunk(entries, 20*keysPerStatement) {
-		statements.Queue(`INSERT INTO cellshift.global_change (transaction_id, token, is_tombstone, operation)
-			SELECT *, '' FROM unnest($1::text[]::xid8[], $2::bigint[], $3::boolean[])`,
+		statements.Queue(`INSERT INTO cellshift.global_change (transaction_id, token, is_tombstone, operation, relation, key)
+			SELECT transaction_id, token, is_tombstone, '', nullif(relation, 0), nullif(key, '')::text[]
+			FROM unnest($1::text[]::xid8[], $2::bigint[], $3::boolean[], $4::oid[], $5::text[]) AS applied(transaction_id, token, is_tombstone, relation, key)`,
 			sliceutil.Map(page, func(current entry) string { return current.TransactionID }),
 			sliceutil.Map(page, func(current entry) int64 { return current.Token }),
-			sliceutil.Map(page, func(current entry) bool { return current.IsTombstone }))
+			sliceutil.Map(page, func(current entry) bool { return current.IsTombstone }),
+			sliceutil.Map(page, batch.findTombstoneTable),
+			sliceutil.Map(page, func(current entry) rowKey {
+				if !current.IsTombstone {
+					return ""
+				}
+				return current.Key
+			}))
 	}
 	return batch.replica.SendBatch(ctx, statements).Close()
+}
+
+// findTombstoneTable returns the OID of the replica's table, or 0 unless applied is a tombstone of one.
+func (batch *batch) findTombstoneTable(applied entry) uint32 {
+	if index := slices.IndexFunc(batch.tables, func(current *table) bool { return applied.IsTombstone && current.home.OID == applied.OID }); index >= 0 {
+		return batch.tables[index].replica.OID
+	}
+	return 0
 }
 
 // runInContext runs work on the replica, with the owner's role and settings if the table's expressions or runsTriggers need them.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -41,6 +42,8 @@ DECLARE
     old_key text[];
     new_key text[];
     changes_referenced_key boolean;
+    key_hashes bigint[];
+    deletion_number bigint := nullif(current_setting('cellshift.global_deletion_number', true), '');
 BEGIN
     IF TG_OP = 'TRUNCATE' AND is_referenced THEN
         RAISE EXCEPTION 'global table % cannot be truncated, because rows on other cells can reference it', root USING ERRCODE = 'object_not_in_prerequisite_state';
@@ -55,14 +58,24 @@ BEGIN
             RAISE EXCEPTION 'rows of global table % cannot be deleted, because the % could keep or need them on another cell', root, deletion_blocker USING
                 ERRCODE = 'object_not_in_prerequisite_state', HINT = @deletion_remedy@;
         END IF;
+        IF current_setting('cellshift.global_checked_table', true) IS DISTINCT FROM root::oid::text THEN
+            PERFORM cellshift.check_global_deletion_triggers(root, @cascaded_tables@), set_config('cellshift.global_checked_table', root::oid::text, true);
+        END IF;
         PERFORM ` + markDeletionSQL + `;
+        -- The AFTER triggers of a statement follow all of its BEFORE triggers, so they log one number.
+        IF pg_trigger_depth() = 1 OR deletion_number IS NULL THEN
+            PERFORM set_config('cellshift.global_deletion_number', nextval('cellshift.global_deletion_number')::text, true);
+        END IF;
         RETURN OLD;
     END IF;
     BEGIN
         old_key := CASE WHEN TG_OP <> 'INSERT' THEN @old_key@ END;
         new_key := CASE WHEN TG_OP <> 'DELETE' THEN @new_key@ END;
         changes_referenced_key := is_referenced AND TG_OP = 'UPDATE' AND (old_key <> new_key OR @old_referenced@ <> @new_referenced@);
-    EXCEPTION WHEN undefined_column THEN
+        key_hashes := CASE TG_OP WHEN 'DELETE' THEN @old_hashes@ WHEN 'INSERT' THEN @new_hashes@ END;
+    EXCEPTION WHEN undefined_function THEN
+        key_hashes := '{0}'; -- The type has no hash function.
+    WHEN undefined_column THEN
         IF is_referenced AND TG_OP = 'DELETE' THEN
             RAISE;
         END IF;
@@ -77,11 +90,19 @@ BEGIN
         INSERT INTO cellshift.global_change (relation, operation) VALUES (root, 'T');
     ELSIF old_key = new_key THEN
         INSERT INTO cellshift.global_change (relation, key, operation) VALUES (root, new_key, 'U');
+    ELSIF is_referenced AND TG_OP = 'DELETE' THEN
+        INSERT INTO cellshift.global_change (relation, key, operation, is_tombstone, deletion_number, old_columns, old_row)
+        VALUES (root, old_key, 'D', true, deletion_number,
+            ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped ORDER BY attnum), cellshift.format_value(OLD));
+        INSERT INTO cellshift.global_deleted_key SELECT DISTINCT root, unnest(key_hashes) ON CONFLICT (relation, key_hash) DO UPDATE SET transaction_id = excluded.transaction_id;
     ELSE
-        INSERT INTO cellshift.global_change (relation, key, operation, is_tombstone)
-        SELECT root, old_key, 'D', is_referenced WHERE old_key IS NOT NULL
+        IF is_referenced AND NOT cellshift.is_global_replicator() THEN
+            PERFORM cellshift.admit_global_insertion(root, key_hashes);
+        END IF;
+        INSERT INTO cellshift.global_change (relation, key, operation)
+        SELECT root, old_key, 'D' WHERE old_key IS NOT NULL
         UNION ALL
-        SELECT root, new_key, CASE WHEN cellshift.is_global_replicator() THEN 'M' ELSE 'I' END, false WHERE new_key IS NOT NULL;
+        SELECT root, new_key, CASE WHEN cellshift.is_global_replicator() THEN 'M' ELSE 'I' END WHERE new_key IS NOT NULL;
     END IF;
     RETURN NULL;
 END`
@@ -126,6 +147,9 @@ const referenceWait = `
     EXCEPTION WHEN undefined_column OR undefined_table OR undefined_function OR datatype_mismatch THEN
         needs_parent := false;
     END;
+    IF needs_parent AND pg_sequence_last_value('cellshift.global_reinsertion_flag') = 1 THEN
+        PERFORM cellshift.wait_for_global_reinsertions();
+    END IF;
     start_cycle := NULL;
     is_current := false;
     WHILE needs_parent LOOP
@@ -151,6 +175,7 @@ func listHomeTriggers(table *tenancy.Table, strict strictColumns) []trigger {
 		"is_referenced": strconv.FormatBool(len(referrers) > 0), "deletion_blocker": blocker, "deletion_remedy": remedy,
 		"old_key": formatValues(key, "OLD"), "new_key": formatValues(key, "NEW"),
 		"old_referenced": formatValues(referenced, "OLD"), "new_referenced": formatValues(referenced, "NEW"),
+		"old_hashes": formatHashes(referrers, "OLD"), "new_hashes": formatHashes(referrers, "NEW"), "cascaded_tables": pg.QuoteArray(listCascadedTables(referrers)),
 	})
 	triggers := []trigger{
 		{"cellshift_global_log", "AFTER INSERT OR UPDATE OR DELETE", "ROW", source},
@@ -186,6 +211,16 @@ func listReferenceTriggers(table *tenancy.Table) []trigger {
 		return nil
 	}
 	return []trigger{{referenceTriggerName, "AFTER INSERT OR UPDATE", "ROW", pg.FormatSQL(referenceSource, pg.Operands{"waits": waits})}}
+}
+
+// formatHashes returns an array with a hash of each value by which referrers can name the row called alias. Values that compare as equal have one hash.
+func formatHashes(referrers []*tenancy.Reference, alias string) string {
+	var hashes []string
+	for _, origin := range referrers {
+		values := joinItems(origin.ParentColumns, ", ", func(column tenancy.Column) string { return column.Qualify(alias) })
+		hashes = sliceutil.AppendDistinct(hashes, fmt.Sprintf("CASE WHEN num_nulls(%[1]s) = 0 THEN hash_record_extended(ROW(%[1]s), 0) END", values))
+	}
+	return "array_remove(ARRAY[" + strings.Join(hashes, ", ") + "]::bigint[], NULL)"
 }
 
 // formatValues returns a text array of the columns' values in the row called alias, which does not depend on the session's settings.

@@ -36,6 +36,10 @@ LANGUAGE sql STABLE AS $$
     FROM cellshift.get_global_position() AS own
 $$;
 
+-- Home: true if every replica has reported that it has the changes of a transaction.
+CREATE OR REPLACE FUNCTION cellshift.is_applied_by_replicas(transaction_id xid8) RETURNS boolean
+LANGUAGE sql STABLE RETURN NOT EXISTS (SELECT FROM cellshift.global_replica WHERE pg_visible_in_snapshot(transaction_id, home_snapshot) IS NOT TRUE);
+
 -- Home: records the current position, and deletes the entries before the oldest checkpoint that is within both limits.
 CREATE OR REPLACE FUNCTION cellshift.maintain_global_log(max_age interval, max_entry_count bigint, tombstone_age interval) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -49,6 +53,8 @@ BEGIN
         WITH former AS (DELETE FROM cellshift.global_checkpoint RETURNING change_count)
         SELECT coalesce(min(change_count), 0) INTO base.change_count FROM former;
         UPDATE cellshift.global_change SET transaction_id = pg_current_xact_id();
+        UPDATE cellshift.global_deleted_key SET transaction_id = pg_current_xact_id();
+        UPDATE cellshift.global_replica SET home_snapshot = NULL;
         INSERT INTO cellshift.global_checkpoint VALUES (base.change_count, hashtextextended(gen_random_uuid()::text, 0), '1:1:', current_system_id);
         RETURN;
     END IF;
@@ -60,6 +66,10 @@ BEGIN
     DELETE FROM cellshift.global_checkpoint WHERE change_count < base.change_count;
     DELETE FROM cellshift.global_change WHERE transaction_id < pg_snapshot_xmax(base.home_snapshot) AND pg_visible_in_snapshot(transaction_id, base.home_snapshot)
         AND (NOT is_tombstone OR created_at < now() - tombstone_age);
+    UPDATE cellshift.global_change SET old_columns = NULL, old_row = NULL
+    WHERE transaction_id < pg_snapshot_xmax(base.home_snapshot) AND old_row IS NOT NULL AND cellshift.is_applied_by_replicas(transaction_id);
+    DELETE FROM cellshift.global_deleted_key WHERE ctid = ANY (ARRAY(
+        SELECT ctid FROM cellshift.global_deleted_key WHERE cellshift.is_applied_by_replicas(transaction_id) FOR UPDATE SKIP LOCKED));
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.is_mover_session() RETURNS boolean
@@ -110,6 +120,26 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.get_global_cycle() RETURNS bigint
 LANGUAGE sql RETURN coalesce(pg_sequence_last_value('cellshift.global_cycle'), 0);
 
+-- Replica: the caller waits for the replicator, which the deadlock detector cannot see. If the caller blocks it, the caller fails.
+-- Other sessions whose locks on rows have stopped the replica for seconds are terminated, as a standby terminates a conflicting query.
+CREATE OR REPLACE FUNCTION cellshift.unblock_global_replicator() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    blocker_pids integer[];
+    terminates_blockers boolean;
+BEGIN
+    SELECT pg_blocking_pids(pid), waitstart < clock_timestamp() - interval '2 s' AND (locktype IN ('transactionid', 'tuple') OR locktype = 'relation' AND mode = 'ExclusiveLock')
+    INTO blocker_pids, terminates_blockers FROM pg_locks
+    WHERE NOT granted AND pid IN (SELECT pid FROM cellshift.advisory_lock WHERE key = hashtextextended('cellshift global replicator', 4) AND granted);
+    IF pg_backend_pid() = ANY (blocker_pids) THEN
+        RAISE EXCEPTION 'this transaction waits for the global tables of this cell, and holds a lock that their replication needs' USING
+            ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift';
+    ELSIF terminates_blockers AND NOT EXISTS (TABLE cellshift.open_migration) THEN
+        PERFORM pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL) JOIN pg_roles ON oid = usesysid
+        WHERE pid = ANY (blocker_pids) AND NOT rolsuper AND rolname <> CURRENT_USER;
+    END IF;
+END $$;
+
 -- Pauses briefly and returns false, unless the replica has everything that the home had committed when get_global_cycle returned start_cycle.
 CREATE OR REPLACE FUNCTION cellshift.poll_global_cycle(start_cycle bigint, start_time timestamptz) RETURNS boolean
 LANGUAGE plpgsql AS $$
@@ -123,9 +153,101 @@ BEGIN
     ELSIF clock_timestamp() > start_time + interval '5 s' THEN
         RAISE EXCEPTION 'the global tables of this cell have not caught up with their home within 5 s' USING
             ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', HINT = '`cellshift cell list` shows the cause.';
+    ELSIF clock_timestamp() > start_time + interval '300 ms' THEN
+        PERFORM cellshift.unblock_global_replicator(), pg_sleep(0.045);
     END IF;
     PERFORM pg_sleep(0.005);
     RETURN false;
+END $$;
+
+-- A key that is deleted and inserted again names the old row on a replica, whose deletion would remove the references to the new one.
+-- So the insertion waits until every replica has applied the deletion. If it cannot, because the deletion is its own or its snapshot
+-- is fixed, it announces itself: it holds this lock in shared mode, and waits until every replica has set global_reinsertion_flag.
+CREATE OR REPLACE FUNCTION cellshift.get_global_reinsertion_lock() RETURNS bigint
+LANGUAGE sql IMMUTABLE RETURN hashtextextended('cellshift global reinsertion', 4);
+
+-- Home: returns when no replica can take a deleted row of root for a new one, whose referenced values have key_hashes.
+CREATE OR REPLACE FUNCTION cellshift.admit_global_insertion(root regclass, key_hashes bigint[]) RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+    has_fixed_snapshot boolean := current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
+    start_time timestamptz := clock_timestamp();
+    announced_number bigint := nullif(current_setting('cellshift.global_reinsertion', true), '');
+    probes tid[];
+    is_own_deletion boolean;
+BEGIN
+    IF has_fixed_snapshot THEN
+        -- This fails with 40001 for a deletion that the snapshot cannot see.
+        WITH inserted AS (INSERT INTO cellshift.global_deleted_key SELECT root, unnest(key_hashes) ON CONFLICT DO NOTHING RETURNING ctid)
+        SELECT ARRAY(TABLE inserted) INTO probes;
+        DELETE FROM cellshift.global_deleted_key WHERE ctid = ANY (probes);
+        IF cardinality(probes) = cardinality(key_hashes) THEN
+            RETURN;
+        END IF;
+    END IF;
+    LOOP
+        SELECT bool_or(transaction_id = pg_current_xact_id()) INTO is_own_deletion FROM cellshift.global_deleted_key
+        WHERE relation = root AND key_hash = ANY (key_hashes) AND NOT cellshift.is_applied_by_replicas(transaction_id);
+        EXIT WHEN is_own_deletion IS NULL OR pg_sequence_last_value('cellshift.global_acknowledged_reinsertion') >= announced_number;
+        IF announced_number IS NULL AND (is_own_deletion OR has_fixed_snapshot) THEN
+            PERFORM pg_advisory_xact_lock_shared(cellshift.get_global_reinsertion_lock());
+            announced_number := set_config('cellshift.global_reinsertion', nextval('cellshift.global_reinsertion')::text, true);
+        ELSIF clock_timestamp() > start_time + interval '5 s' THEN
+            RAISE EXCEPTION 'this row of global table % has the key of a deleted row, which a replica still has after 5 s', root USING
+                ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', HINT = '`cellshift cell list` shows the cause.';
+        END IF;
+        PERFORM pg_sleep(0.005);
+    END LOOP;
+END $$;
+
+-- Home: records that a replica has applied applied_snapshot, and has set its flag for the reinsertions up to flagged_number.
+CREATE OR REPLACE FUNCTION cellshift.report_global_replica(replica_name text, applied_snapshot pg_snapshot, flagged_number bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    -- A lost report is repeated.
+    PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock(cellshift.get_named_lock('cellshift global replicas'));
+    INSERT INTO cellshift.global_replica VALUES (replica_name, applied_snapshot, flagged_number)
+    ON CONFLICT (cell_name) DO UPDATE SET home_snapshot = applied_snapshot, reinsertion_number = flagged_number;
+    PERFORM setval('cellshift.global_acknowledged_reinsertion', min(reinsertion_number)) FROM cellshift.global_replica;
+END $$;
+
+-- Replica: precedes a reference while global_reinsertion_flag is set. One wait suffices for a client's statement.
+CREATE OR REPLACE FUNCTION cellshift.wait_for_global_reinsertions() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    start_time timestamptz := clock_timestamp();
+    start_cycle bigint := cellshift.get_global_cycle();
+    statement_id text := extract(epoch FROM statement_timestamp());
+BEGIN
+    IF current_setting('cellshift.global_current_statement', true) IS DISTINCT FROM statement_id THEN
+        WHILE pg_sequence_last_value('cellshift.global_reinsertion_flag') = 1 AND NOT cellshift.poll_global_cycle(start_cycle, start_time) LOOP END LOOP;
+        PERFORM set_config('cellshift.global_current_statement', statement_id, true);
+    END IF;
+END $$;
+
+-- Home: refuses a deletion from root that a BEFORE DELETE trigger could refuse or skip on another cell, for rows that the home cannot see.
+-- cascaded_tables has the quoted names of the tables that its cascades reach.
+CREATE OR REPLACE FUNCTION cellshift.check_global_deletion_triggers(root regclass, cascaded_tables text[]) RETURNS void
+LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    candidate record;
+BEGIN
+    FOR candidate IN
+        SELECT tgname, tgrelid::regclass AS relation, table_oid = root AS is_global, regexp_replace(prosrc COLLATE "default", E'--[^\n]*', '', 'g') AS source
+        FROM (SELECT root::oid UNION ALL SELECT to_regclass(unnest(cascaded_tables))) AS reached(table_oid), cellshift.list_members(table_oid) AS member,
+            LATERAL (SELECT * FROM pg_trigger WHERE tgrelid = member AND tgtype & 10 = 10 AND tgenabled IN ('O', 'A') OFFSET 0) AS triggers,
+            LATERAL (SELECT prosrc FROM pg_proc WHERE oid = tgfoid AND pronamespace <> 'cellshift'::regnamespace
+                AND strpos(prosrc || pg_get_triggerdef(triggers.oid), 'cellshift.deletes_global_rows') = 0 OFFSET 0) AS functions
+    LOOP
+        CONTINUE WHEN candidate.source !~* E'\\mraise\\M(?!\\s+(debug|log|info|notice|warning)\\M)|\\massert\\M'
+            AND NOT (candidate.is_global AND candidate.source ~* E'\\mreturn\\s+null\\M');
+        -- A trigger that reads only global rows decides on a replica as it does here.
+        CONTINUE WHEN candidate.is_global AND NOT EXISTS (SELECT FROM cellshift.fenced_table JOIN pg_class ON oid = relation
+            WHERE lower(relname) = ANY (regexp_split_to_array(lower(candidate.source), E'\\W+')));
+        RAISE EXCEPTION 'rows of global table % cannot be deleted, because trigger % on % could keep them on another cell', root, candidate.tgname, candidate.relation USING
+            ERRCODE = 'object_not_in_prerequisite_state', HINT = 'Mark the row as inactive instead. Or let the trigger admit such deletions on every cell, with '
+                '`cellshift migrate`: it must not refuse or skip a row while current_setting(''cellshift.deletes_global_rows'', true) is ''on''.';
+    END LOOP;
 END $$;
 
 -- Public. Returns when this cell has every change of a global table that the home had committed before the call.

@@ -1,0 +1,39 @@
+-- Tombstones. deletion_number is shared by the rows of one statement, and orders the statements. old_row is the text of the deleted record.
+-- A replica keeps the relation and the key of each tombstone that it has applied.
+DO $$ BEGIN
+    IF to_regclass('cellshift.global_deletion_number') IS NULL THEN
+        CREATE SEQUENCE cellshift.global_deletion_number;
+        ALTER TABLE cellshift.global_change ADD IF NOT EXISTS deletion_number bigint, ADD IF NOT EXISTS old_columns text[], ADD IF NOT EXISTS old_row text;
+        ALTER TABLE cellshift.global_table
+            ADD IF NOT EXISTS id uuid NOT NULL DEFAULT gen_random_uuid(),
+            -- Replica: the id of the home's table at the last comparison. It outlasts a rename.
+            ADD IF NOT EXISTS home_id uuid,
+            -- Replica: a migration has created the table after its rule, and may have filled it on every cell.
+            ADD IF NOT EXISTS is_created boolean NOT NULL DEFAULT false;
+        -- Replica: the quoted names of the tables that it has compared. A new table with such a name holds copies of the home's rows.
+        ALTER TABLE cellshift.global_state ADD IF NOT EXISTS replicated_tables text[] NOT NULL DEFAULT '{}';
+    END IF;
+END $$;
+
+-- Home: what each replica has reported. home_snapshot is NULL until its first report.
+CREATE TABLE IF NOT EXISTS cellshift.global_replica (
+    cell_name text PRIMARY KEY,
+    home_snapshot pg_snapshot,
+    -- The latest value of global_reinsertion for which the replica has set global_reinsertion_flag.
+    reinsertion_number bigint NOT NULL DEFAULT 0
+);
+
+-- Home: a hash of each referenced value whose deletion a replica may not have applied.
+CREATE TABLE IF NOT EXISTS cellshift.global_deleted_key (
+    relation regclass,
+    key_hash bigint,
+    transaction_id xid8 NOT NULL DEFAULT pg_current_xact_id(),
+    PRIMARY KEY (relation, key_hash)
+);
+CREATE INDEX IF NOT EXISTS global_deleted_key_transaction_id ON cellshift.global_deleted_key (transaction_id);
+
+-- Registers that every snapshot can read. Home: the number of the latest announced reinsertion, and the lowest reinsertion_number.
+CREATE SEQUENCE IF NOT EXISTS cellshift.global_reinsertion;
+CREATE SEQUENCE IF NOT EXISTS cellshift.global_acknowledged_reinsertion MINVALUE 0;
+-- Replica: 1 while it can lack an announced reinsertion.
+CREATE SEQUENCE IF NOT EXISTS cellshift.global_reinsertion_flag MINVALUE 0;

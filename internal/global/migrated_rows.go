@@ -1,0 +1,96 @@
+package global
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// A migration runs on every cell, so the rows that it inserts on a replica usually repeat the home's, apart from their volatile columns.
+// They can also derive from that cell's tenants, and then have no counterpart on the home.
+
+// replaceMigratedRows marks keys as changed. It fails if that would make a tenant's reference name another row.
+func (batch *batch) replaceMigratedRows(ctx context.Context, table *table, keys []rowKey) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	isNaturalKey := func(candidate column) bool {
+		return candidate.IsUnique && !candidate.IsVolatile && !table.isKeyColumn(candidate)
+	}
+	hasNaturalKey := slices.ContainsFunc(table.columns, isNaturalKey)
+	view := table.withColumns(func(candidate column) bool {
+		return table.isKeyColumn(candidate) || isNaturalKey(candidate) || !hasNaturalKey && !candidate.IsVolatile
+	})
+	var unrelated []rowKey
+	if err := batch.listDifferences(ctx, view, keys, func(key rowKey, _, _ bool) { unrelated = append(unrelated, key) }); err != nil {
+		return err
+	}
+	table.markChanged(keys)
+	return batch.requireUnreferenced(ctx, table, unrelated,
+		"a migration has given one key to different rows on this cell and on the home, and they are referenced through the %s; make them equal, or give one of each pair another key")
+}
+
+// discardSurplusRows marks keys, which only the replica has, as changed, unless the open migration can still need their rows.
+// In a table that a migration has created, it fails for a row without a counterpart on the home.
+func (batch *batch) discardSurplusRows(ctx context.Context, table *table, keys []rowKey) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	if table.isJoining() {
+		table.markChanged(keys)
+		return batch.requireCounterparts(ctx, table, keys)
+	}
+	// The modification remains, and starts another comparison after the migration.
+	var isPostponed bool
+	err := batch.replica.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cellshift.global_modification, cellshift.open_migration WHERE relation = $1::oid)`, table.replica.OID).Scan(&isPostponed)
+	if !isPostponed {
+		table.markChanged(keys)
+		return err
+	}
+	for _, key := range keys {
+		delete(table.changed, key)
+	}
+	return nil
+}
+
+func (batch *batch) requireCounterparts(ctx context.Context, table *table, keys []rowKey) error {
+	view := table.withColumns(func(candidate column) bool { return !candidate.IsVolatile })
+	if len(view.columns) == 0 {
+		return nil
+	}
+	keysByDigest := map[string][]rowKey{}
+	var keyDigest, rowDigest string
+	var key rowKey
+	rows, _ := batch.replica.Query(ctx, view.formatSQL(view.replica, digestsSQL+"@input@ JOIN @relation@ cellshift_row ON @matches_key@"), pgx.QueryExecModeExec, keys) // ForEachRow reports the error.
+	if _, err := pgx.ForEachRow(rows, []any{&keyDigest, &key, &rowDigest}, func() error {
+		keysByDigest[rowDigest] = append(keysByDigest[rowDigest], key)
+		return nil
+	}); err != nil {
+		return err
+	}
+	rows, _ = batch.home.Query(ctx, view.formatSQL(view.home, digestsSQL+"@relation@ cellshift_row"), pgx.QueryExecModeExec) // ForEachRow reports the error.
+	if _, err := pgx.ForEachRow(rows, []any{&keyDigest, &key, &rowDigest}, func() error {
+		if unmatched := keysByDigest[rowDigest]; len(unmatched) > 0 {
+			keysByDigest[rowDigest] = unmatched[1:]
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	var unmatched []rowKey
+	for _, group := range keysByDigest {
+		unmatched = append(unmatched, group...)
+	}
+	if len(unmatched) == 0 {
+		return nil
+	}
+	slices.Sort(unmatched)
+	return newConflictError(unmatched, "a migration has inserted rows on cell %s that have no counterpart on the home; insert them on the home, or delete them on that cell", batch.Replica.Name)
+}
+
+func (table *table) markChanged(keys []rowKey) {
+	for _, key := range keys {
+		table.changed[key] = true
+	}
+}

@@ -1,0 +1,54 @@
+package global
+
+import (
+	"context"
+	"fmt"
+)
+
+// report is what the home must learn from a batch. See cellshift.admit_global_insertion.
+type report struct {
+	// isOutdated is true if the home's record of the replica lacks a deletion.
+	isOutdated bool
+	// reinsertionNumber is that of the latest announcement. isAnnounced is true if the batch's snapshot can lack the commit of one.
+	reinsertionNumber int64
+	isAnnounced       bool
+}
+
+// prepareReportSQL reads the lock after the number, and an announcement takes them in the opposite order.
+const prepareReportSQL = `
+	SELECT number, CASE WHEN number >= 0 THEN NOT pg_try_advisory_xact_lock(cellshift.get_global_reinsertion_lock()) END,
+		home_snapshot IS NULL OR EXISTS (SELECT FROM cellshift.global_deleted_key
+			WHERE transaction_id >= pg_snapshot_xmin(home_snapshot) AND NOT pg_visible_in_snapshot(transaction_id, home_snapshot))
+	FROM (SELECT coalesce(pg_sequence_last_value('cellshift.global_reinsertion'), 0) OFFSET 0) latest(number) LEFT JOIN cellshift.global_replica ON cell_name = $1`
+
+// prepareReport must precede the home's snapshot.
+func (batch *batch) prepareReport(ctx context.Context) error {
+	err := batch.home.QueryRow(ctx, prepareReportSQL, batch.Replica.Name).Scan(&batch.report.reinsertionNumber, &batch.report.isAnnounced, &batch.report.isOutdated)
+	if err == nil && batch.report.isAnnounced {
+		// The lock's holder can also be the statement above for another replica.
+		err = batch.home.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cellshift.advisory_lock WHERE key = cellshift.get_global_reinsertion_lock() AND NOT is_exclusive)`).Scan(&batch.report.isAnnounced)
+	}
+	if err != nil {
+		return fmt.Errorf("read the announced reinsertions: %w", err)
+	}
+	return nil
+}
+
+// sendReport must follow the replica's commit. A replica that cannot synchronize so never sets the flag, which would stop all its references.
+func (batch *batch) sendReport(ctx context.Context) error {
+	if batch.report.isAnnounced || !batch.hasClearFlag {
+		if _, err := batch.replica.Exec(ctx, `SELECT setval('cellshift.global_reinsertion_flag', $1::boolean::int)
+			WHERE coalesce(pg_sequence_last_value('cellshift.global_reinsertion_flag'), 0) <> $1::boolean::int`, batch.report.isAnnounced); err != nil {
+			return err
+		}
+		batch.hasClearFlag = !batch.report.isAnnounced
+	}
+	if !batch.report.isOutdated && !batch.report.isAnnounced {
+		return nil
+	}
+	_, err := batch.home.Exec(ctx, `SELECT cellshift.report_global_replica($1, $2, $3)`, batch.Replica.Name, batch.to.Snapshot, batch.report.reinsertionNumber)
+	if err != nil {
+		return fmt.Errorf("report the position of cell %s to the home: %w", batch.Replica.Name, err)
+	}
+	return nil
+}
