@@ -162,10 +162,7 @@ END $$;
 
 -- A key that is deleted and inserted again names the old row on a replica, whose deletion would remove the references to the new one.
 -- So the insertion waits until every replica has applied the deletion. If it cannot, because the deletion is its own or its snapshot
--- is fixed, it announces itself: it holds this lock in shared mode, and waits until every replica has set global_reinsertion_flag.
-CREATE OR REPLACE FUNCTION cellshift.get_global_reinsertion_lock() RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN hashtextextended('cellshift global reinsertion', 4);
-
+-- is fixed, it announces itself: it holds get_global_reinsertion_lock, and waits until every replica has set global_reinsertion_flag.
 -- Home: returns when no replica can take a deleted row of root for a new one, whose referenced values have key_hashes.
 CREATE OR REPLACE FUNCTION cellshift.admit_global_insertion(root regclass, key_hashes bigint[]) RETURNS void
 LANGUAGE plpgsql SET enable_seqscan = off AS $$

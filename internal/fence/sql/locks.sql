@@ -55,6 +55,10 @@ LANGUAGE sql IMMUTABLE RETURN (x'C5'::bigint << 56) + attempt;
 CREATE OR REPLACE FUNCTION cellshift.get_global_deletion_lock() RETURNS bigint
 LANGUAGE sql IMMUTABLE RETURN hashtextextended('cellshift global deletion', 4);
 
+-- A transaction that has announced the reinsertion of a global row's key holds this lock in shared mode.
+CREATE OR REPLACE FUNCTION cellshift.get_global_reinsertion_lock() RETURNS bigint
+LANGUAGE sql IMMUTABLE RETURN hashtextextended('cellshift global reinsertion', 4);
+
 -- A transaction holds this lock in shared mode from before its first claim.
 CREATE OR REPLACE FUNCTION cellshift.get_claiming_lock() RETURNS bigint
 LANGUAGE sql IMMUTABLE RETURN hashtextextended('claiming', 4);
