@@ -75,7 +75,7 @@ func saveTableNames(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema)
 	values := formatList(schema.Tables, func(table *tenancy.Table) string {
 		return fmt.Sprintf("(%s, %s, '%d'::regclass)", pg.QuoteLiteral(table.Name.Schema), pg.QuoteLiteral(table.Name.Name), table.OID)
 	})
-	err := ExecuteDDL(ctx, conn, `DELETE FROM cellshift.classified_table WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation);
+	err := ExecuteDDL(ctx, conn, `DELETE FROM cellshift.classified_table WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) OR relation IN (`+tenancy.ReplacingTablesSQL+`);
 		INSERT INTO cellshift.classified_table (VALUES `+values+` EXCEPT TABLE cellshift.classified_table)
 		ON CONFLICT (schema_name, table_name) DO UPDATE SET relation = excluded.relation`)
 	if err != nil {

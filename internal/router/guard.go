@@ -62,7 +62,7 @@ func (g readGuard) guardStatement(info *sqlscan.Statement, sql string, isIrrever
 		g.sendReplayProbe()
 		g.sendGuard(g.selectGuard(), !g.round.mayCommit)
 	}
-	if guard := g.transaction.findFreezeGuard(info); guard != "" {
+	if guard := g.findFreezeGuard(info, sql); guard != "" {
 		g.sendGuardStatement(guardForm{sql: guard}, 0, originGuard)
 	}
 	t.isStarted = true

@@ -54,7 +54,7 @@ func (tr *translator) sendScript(sql string, statements []sqlscan.Statement) err
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, tr.guard.formatGuard(statements, canReplay)})
 			edited.results = append(edited.results, originGuard)
 		}
-		if guard := tr.transaction.findFreezeGuard(info); guard != "" {
+		if guard := tr.findFreezeGuard(info, sql[info.Start:info.End]); guard != "" {
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, tr.guard.formatInlineGuard(guard, 0)})
 			edited.results = append(edited.results, originGuard)
 		}

@@ -199,7 +199,8 @@ func TestEachChangeIsOneDifference(t *testing.T) {
 	var statements []string
 	for _, view := range views {
 		statements = append(statements, view.GetRefreshSQL())
-		require.NoError(t, view.Refresh(t.Context(), target.Pool, "1"))
+		_, err := view.Refresh(t.Context(), target.Pool, "1")
+		require.NoError(t, err)
 	}
 	require.Equal(t, []string{"REFRESH MATERIALIZED VIEW CONCURRENTLY public.totals", "REFRESH MATERIALIZED VIEW public.grand_total"}, statements)
 	require.Equal(t, 2, pgtest.QueryValue[int](t, target.dsn, `SELECT sum::int FROM grand_total`))

@@ -28,7 +28,7 @@ const materializedViewsSQL = `
 		bool_or(NOT is_function AND EXISTS (SELECT FROM pg_class t, pg_roles r WHERE t.oid = relation AND r.oid = c.relowner AND t.relrowsecurity AND NOT (rolsuper OR rolbypassrls)
 			AND (t.relforcerowsecurity OR NOT pg_has_role(r.oid, t.relowner, 'USAGE'))
 			AND EXISTS (SELECT FROM pg_policy WHERE polrelid = t.oid AND NOT starts_with(polname, 'cellshift_')))),
-		c.xmin::text
+		bool_or(EXISTS (SELECT FROM pg_policy WHERE starts_with(polname, 'cellshift_') AND (is_function OR polrelid = relation))), c.xmin::text
 	FROM pg_class c JOIN dependency ON view = c.oid
 	GROUP BY c.oid, relnamespace, relname, relispopulated ORDER BY max(cardinality(path)), 2`
 
@@ -40,8 +40,12 @@ type MaterializedView struct {
 	IsPopulated, HasUniqueIndex, ReadsTenantRows bool
 	// HasRowSecurity is true if the application's policies decide which rows a refresh reads. They can depend on any setting of its session.
 	HasRowSecurity bool
+	// ReadsHiddenRows is true if the cell's own refresh can omit an importing tenant.
+	ReadsHiddenRows bool
 	// Version changes with every refresh, since a concurrent one updates the view's row in pg_class too. ListStaleViews returns the source's.
 	Version Version
+	// TargetVersion is set by ListStaleViews.
+	TargetVersion Version `db:"-"`
 }
 
 // GetContentName returns the name under allowed_differences that disables the view's refresh.
@@ -75,20 +79,42 @@ func ListStaleViews(ctx context.Context, source, target Cell) ([]MaterializedVie
 	for _, view := range targetViews {
 		index := slices.IndexFunc(sourceViews, func(other MaterializedView) bool { return other.Name == view.Name && other.IsPopulated })
 		if index >= 0 && (view.ReadsTenantRows || !view.IsPopulated) && !IsAllowed(source.Schema.AllowedDifferences, view.GetContentName()) {
-			view.Version = sourceViews[index].Version
+			view.Version, view.TargetVersion = sourceViews[index].Version, view.Version
 			staleViews = append(staleViews, view)
 		}
 	}
 	return staleViews, err
 }
 
-// FindRefreshedView returns the name of a view whose version is no longer that in versions, or "".
-func FindRefreshedView(ctx context.Context, pool *pg.Pool, versions map[string]Version) (name string, err error) {
+// ListUnpopulatedViews returns the versions of the cell's views that await their first refresh, by name.
+func ListUnpopulatedViews(ctx context.Context, cell Cell) (map[string]Version, error) {
+	views, err := listMaterializedViews(ctx, cell)
+	versions := map[string]Version{}
+	for _, view := range views {
+		if !view.IsPopulated && !IsAllowed(cell.Schema.AllowedDifferences, view.GetContentName()) {
+			versions[view.Name] = view.Version
+		}
+	}
+	return versions, err
+}
+
+// FindRefreshedView returns the name of a view whose version is no longer that in versions, or "". With includesOpen, an uncommitted refresh counts too.
+func FindRefreshedView(ctx context.Context, pool *pg.Pool, versions map[string]Version, includesOpen bool) (name string, err error) {
+	if len(versions) == 0 {
+		return "", nil
+	}
 	var names, expected []string
 	for name, version := range versions {
 		names, expected = append(names, name), append(expected, string(version))
 	}
 	err = pool.Use(ctx, func(conn *pgx.Conn) error {
+		if includesOpen { // The locks are read first, so that a refresh cannot commit unnoticed in between.
+			err := conn.QueryRow(ctx, `SELECT coalesce(min(name), '') FROM unnest($1::text[]) AS name JOIN pg_locks ON relation = to_regclass(name)
+				AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND mode IN ('ExclusiveLock', 'AccessExclusiveLock')`, names).Scan(&name)
+			if err != nil || name != "" {
+				return err
+			}
+		}
 		return conn.QueryRow(ctx, `SELECT coalesce(min(name), '') FROM unnest($1::text[], $2::text[]) AS expected(name, version)
 			WHERE version IS DISTINCT FROM (SELECT xmin::text FROM pg_class WHERE oid = to_regclass(name))`, names, expected).Scan(&name)
 	})
@@ -120,16 +146,21 @@ func listMaterializedViews(ctx context.Context, cell Cell) (views []Materialized
 }
 
 // Refresh runs with the settings of the view's owner, on which the result can depend. It fails with
-// SQLSTATE 55P03 instead of making other readers queue behind its lock request.
-func (view MaterializedView) Refresh(ctx context.Context, pool *pg.Pool, tenant domain.TenantKey) error {
-	return pool.Use(ctx, func(conn *pgx.Conn) error {
+// SQLSTATE 55P03 instead of making other readers queue behind its lock request. It returns the view's new version.
+func (view MaterializedView) Refresh(ctx context.Context, pool *pg.Pool, tenant domain.TenantKey) (version Version, err error) {
+	err = pool.Use(ctx, func(conn *pgx.Conn) error {
 		contexts, err := pg.ReadExpressionContexts(ctx, conn)
 		if err != nil {
 			return err
 		}
 		// The server itself runs the view's query as its owner. One query string is one transaction. The tenant's name exempts its rows from hide_unowned.
-		_, err = conn.Exec(ctx, "SET LOCAL cellshift.checked_tenant = "+pg.QuoteLiteral(tenant)+"; SET LOCAL lock_timeout = '50ms'; SET LOCAL row_security = on; "+contexts[view.OID].GetEnterSQL()+
-			pg.GetOwnerCommandSQL(view.Name, view.GetRefreshSQL(), view.getRefreshCommand()))
+		results, err := conn.PgConn().Exec(ctx, "SET LOCAL cellshift.checked_tenant = "+pg.QuoteLiteral(tenant)+"; SET LOCAL lock_timeout = '50ms'; SET LOCAL row_security = on; "+contexts[view.OID].GetEnterSQL()+
+			pg.GetOwnerCommandSQL(view.Name, view.GetRefreshSQL(), view.getRefreshCommand())+
+			fmt.Sprintf("; SELECT xmin FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) %d", view.OID)).ReadAll()
+		if err == nil {
+			version = Version(results[len(results)-1].Rows[0][0])
+		}
 		return err
 	})
+	return version, err
 }

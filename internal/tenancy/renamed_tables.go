@@ -15,6 +15,10 @@ import (
 // tableRenames maps each name that no table has any more to the current name of the table that last had it.
 type tableRenames map[TableName]TableName
 
+// ReplacingTablesSQL selects the tables that have taken the name of another classified table. They get that name's rule, and not that of their own earlier name.
+const ReplacingTablesSQL = `SELECT c.oid FROM cellshift.classified_table AS replaced JOIN pg_catalog.pg_namespace n ON nspname = replaced.schema_name
+	JOIN pg_catalog.pg_class c ON relnamespace = n.oid AND relname = replaced.table_name AND c.oid <> replaced.relation`
+
 // readTableRenames returns nothing for a database without the fence.
 func readTableRenames(ctx context.Context, querier pg.Querier, catalog *catalog) (tableRenames, error) {
 	var hasRecords bool
@@ -31,7 +35,8 @@ func readTableRenames(ctx context.Context, querier pg.Querier, catalog *catalog)
 	for _, relation := range catalog.relations {
 		currentNames[relation.OID] = relation.Name
 	}
-	rows, _ := querier.Query(ctx, "SELECT schema_name, table_name, relation::pg_catalog.oid FROM cellshift.classified_table") // ForEachRow reports the error.
+	rows, _ := querier.Query(ctx, `SELECT schema_name, table_name, relation::pg_catalog.oid FROM cellshift.classified_table
+		WHERE relation NOT IN (`+ReplacingTablesSQL+`)`) // ForEachRow reports the error.
 	var name TableName
 	var oid uint32
 	_, err = pgx.ForEachRow(rows, []any{&name.Schema, &name.Name, &oid}, func() error {

@@ -19,8 +19,13 @@ func (purge Purge) getReferrers() closure.Referrers {
 	}
 }
 
-// checkReferrers refuses, before any row is deleted, a purge that would leave a reference dangling.
+// checkReferrers refuses, before any row is deleted, a purge that would leave a reference dangling, or whose rules select other rows than the copy.
 func (purge Purge) checkReferrers(ctx context.Context) error {
+	if purge.WasServed {
+		if err := purge.checkRules(ctx); err != nil {
+			return err
+		}
+	}
 	violations, err := purge.getReferrers().CheckTenant(ctx, purge.Throttle.RunRead)
 	if err != nil {
 		return err

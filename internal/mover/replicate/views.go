@@ -7,26 +7,33 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/schemadiff"
 )
 
-// viewState relates the target's materialized views to the source's. Its maps have the source's versions, by name.
+// viewState relates the target's materialized views to the source's. Its maps have versions by name.
 type viewState struct {
 	// observed was read before observedAt.
 	observed   map[string]schemadiff.Version
 	observedAt time.Time
 	// refreshed has the versions that the target's views are at least as new as.
 	refreshed map[string]schemadiff.Version
+	// written has the target's versions, after the mover's refresh, of the views from which another refresh would remove the tenant.
+	written map[string]schemadiff.Version
 }
 
 // refreshViews makes the target's materialized views at least as new as the source's, for the tenant's rows.
 // That takes a complete round between the source's refresh and the target's.
 func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
+	unpopulated, err := schemadiff.ListUnpopulatedViews(ctx, newComparedCell(run.source))
+	if err != nil {
+		return nil, err
+	}
 	views, err := schemadiff.ListStaleViews(ctx, newComparedCell(run.source), newComparedCell(run.target))
 	if err != nil {
 		return nil, err
 	}
-	state, versions := &run.definitions.views, map[string]schemadiff.Version{}
+	state, versions := &run.definitions.views, maps.Clone(unpopulated)
 	for _, view := range views {
 		if view.HasRowSecurity {
 			description, remedy := view.DescribeRowSecurity()
@@ -35,10 +42,10 @@ func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
 		versions[view.Name] = view.Version
 	}
 	if !maps.Equal(versions, state.observed) {
-		*state = viewState{observed: versions, observedAt: time.Now(), refreshed: map[string]schemadiff.Version{}}
+		*state = viewState{observed: versions, observedAt: time.Now(), refreshed: unpopulated, written: map[string]schemadiff.Version{}}
 	}
 	for _, view := range views {
-		if state.refreshed[view.Name] == view.Version {
+		if state.refreshed[view.Name] == view.Version && (!view.ReadsHiddenRows || state.written[view.Name] == view.TargetVersion) {
 			continue
 		}
 		description := fmt.Sprintf("%s on cell %s", view.GetRefreshSQL(), run.target.Name)
@@ -48,19 +55,28 @@ func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
 			return newWaitReason("%s, which follows every refresh on cell %s; %s", description, run.source.Name, remedy), nil
 		}
 		run.Status.SetWaitingFor(description)
-		if err := view.Refresh(ctx, run.target.Snapshots, run.Lease.Tenant); err != nil {
+		version, err := view.Refresh(ctx, run.target.Snapshots, run.Lease.Tenant)
+		if err != nil {
 			return newWaitReason("%s, which has failed: %v; %s", description, err, remedy), context.Cause(ctx)
 		}
 		state.refreshed[view.Name] = view.Version
+		if view.ReadsHiddenRows {
+			state.written[view.Name] = version
+		}
 	}
 	return nil, nil
 }
 
-// checkViewVersions fails if the source has refreshed a view since refreshViews. It follows the seal, which ends the tenant's reads there.
+// checkViewVersions fails if a cell has refreshed a view since refreshViews. It follows the seal, which ends the tenant's reads on the source.
 func (run *run) checkViewVersions(ctx context.Context, _ domain.Attempt) error {
-	name, err := schemadiff.FindRefreshedView(ctx, run.source.DefinitionChecks, run.definitions.views.refreshed)
-	if err == nil && name != "" {
-		return fmt.Errorf("%w: cell %s has refreshed materialized view %s", errNotDrained, run.source.Name, name)
+	for cell, versions := range map[*cells.Endpoint]map[string]schemadiff.Version{run.source: run.definitions.views.refreshed, run.target: run.definitions.views.written} {
+		name, err := schemadiff.FindRefreshedView(ctx, cell.DefinitionChecks, versions, cell == run.target)
+		if err != nil {
+			return err
+		}
+		if name != "" {
+			return fmt.Errorf("%w: cell %s has refreshed materialized view %s", errNotDrained, cell.Name, name)
+		}
 	}
-	return err
+	return nil
 }

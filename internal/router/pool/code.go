@@ -59,13 +59,13 @@ type CallEffects struct {
 	ChangesProcess bool
 	// ReadsSequenceState includes SQL that the function does not show.
 	ReadsSequenceState bool
-	// Flags is a subset of FlagNotifies, FlagTakesAdvisoryLock and FlagHidesSettingName.
+	// Flags is a subset of FlagNotifies, FlagTakesAdvisoryLock, FlagHidesSettingName and FlagWritesUnfenced.
 	Flags sqlscan.Flags
 }
 
 func newCallEffects(code string, scanned sqlscan.Statement) CallEffects {
 	effects := CallEffects{
-		Flags: scanned.Flags & serverLocalFlags, ResetSettings: scanned.ResetSettings, ChangesProcess: scanned.Flags.Has(sqlscan.FlagChangesProcess),
+		Flags: scanned.Flags & (serverLocalFlags | sqlscan.FlagWritesUnfenced), ResetSettings: scanned.ResetSettings, ChangesProcess: scanned.Flags.Has(sqlscan.FlagChangesProcess),
 		ReadsSequenceState: scanned.Flags.Has(sqlscan.FlagReadsSequenceState),
 		AssignsTenant:      slices.ContainsFunc(scanned.SetConfigCalls, func(call sqlscan.SetConfigCall) bool { return call.Name.Text == sqlscan.TenantSetting }),
 	}
@@ -179,7 +179,8 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 
 func (s *codeSummary) addImplicitEffects(effects CallEffects, isCalledByRead bool) {
 	s.readsSequenceState = s.readsSequenceState || effects.ReadsSequenceState
-	effects = CallEffects{Flags: effects.Flags, ResetSettings: effects.ResetSettings}
+	// A default or a trigger calls nextval for a write, which the fence sees.
+	effects = CallEffects{Flags: effects.Flags &^ sqlscan.FlagWritesUnfenced, ResetSettings: effects.ResetSettings}
 	s.writeEffects = s.writeEffects.Merge(effects)
 	if isCalledByRead {
 		s.readEffects = s.readEffects.Merge(effects)

@@ -57,6 +57,8 @@ func (s *Statement) scanCodeToken(previous, current token, tokens *lexer) {
 		}
 	case isFirst && current.isWord("notify"):
 		s.Flags |= FlagNotifies
+	case isFirst && current.isWord("refresh"):
+		s.Flags |= FlagWritesUnfenced
 	case isFirst && current.isWord("discard"):
 		s.Flags |= FlagChangesSettings
 	case isFirst && current.isAnyWord("set", "reset"):

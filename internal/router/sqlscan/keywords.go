@@ -104,7 +104,7 @@ func (s *Statement) scanKeyword(word []byte, first, previous token, tokens *lexe
 func (s *Statement) scanSessionEffect(name []byte, previous token, tokens *lexer) {
 	switch string(name) {
 	case "nextval", "setval":
-		s.Flags |= FlagNeedsPrimary
+		s.Flags |= FlagNeedsPrimary | FlagWritesUnfenced
 	case "currval", "lastval":
 		s.Flags |= FlagNeedsPrimary | FlagReadsSequenceState
 	case "pg_advisory_xact_lock", "pg_advisory_xact_lock_shared", "pg_try_advisory_xact_lock", "pg_try_advisory_xact_lock_shared":

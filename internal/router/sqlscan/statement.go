@@ -97,6 +97,8 @@ const (
 	FlagPreparesTransaction
 	// FlagEndsPrepared marks COMMIT PREPARED and ROLLBACK PREPARED.
 	FlagEndsPrepared
+	// FlagWritesUnfenced marks a change that no trigger sees and a cutover must wait for: nextval, setval or REFRESH.
+	FlagWritesUnfenced
 )
 
 // Has reports whether any of the flags in mask is set.
@@ -212,6 +214,8 @@ func (s *Statement) classifyTokens(first token, tokens *lexer) {
 		s.classifyDeallocate(tokens)
 	case "notify":
 		s.Flags = FlagNotifies
+	case "refresh":
+		s.Flags = FlagWritesUnfenced
 	case "listen":
 		s.Flags = FlagMayPin
 	case "prepare":
