@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
@@ -26,8 +27,17 @@ func newMoveAbortCommand() *cobra.Command {
 }
 
 func newMoveRevertCommand() *cobra.Command {
-	return newWaitingMoveCommand("revert", "Move the tenant back with all its writes, and wait until the previous cell owns it",
-		operatorClient.RevertMove, moveview.NewPhaseCondition(cellshiftv1.Phase_PHASE_MOVED))
+	var acceptsLostWrites bool
+	method := func(client operatorClient, ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+		if acceptsLostWrites {
+			return client.PromoteOldCopy(ctx, request)
+		}
+		return client.RevertMove(ctx, request)
+	}
+	cmd := newWaitingMoveCommand("revert", "Move the tenant back with all its writes, and wait until the previous cell owns it",
+		method, moveview.NewPhaseCondition(cellshiftv1.Phase_PHASE_MOVED))
+	cmd.Flags().BoolVar(&acceptsLostWrites, "accept-lost-writes", false, "serve the old copy as it is, if the owner has lost the tenant or was removed")
+	return cmd
 }
 
 // newImmediateMoveCommand returns a command that calls method and prints the move.

@@ -8,7 +8,7 @@ import (
 )
 
 func (s operatorService) RestartCopyAudit(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
-	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.RestartCopyAudit)
+	return s.updateNamedMove(ctx, request, authority.Tenant.RestartCopyAudit)
 }
 
 func (s operatorService) RestorePreservedRows(ctx context.Context, request *cellshiftv1.RestorePreservedRowsRequest) (*cellshiftv1.MoveResponse, error) {
@@ -16,7 +16,7 @@ func (s operatorService) RestorePreservedRows(ctx context.Context, request *cell
 }
 
 func (s operatorService) WaiveCopyAudits(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
-	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.WaiveCopyAudits)
+	return s.updateNamedMove(ctx, request, authority.Tenant.WaiveCopyAudits)
 }
 
 func (s workService) FinishCopyAudit(ctx context.Context, request *cellshiftv1.FinishCopyAuditRequest) (*cellshiftv1.FinishCopyAuditResponse, error) {

@@ -134,7 +134,7 @@ func (s operatorService) estimateTenants(ctx context.Context, cells []string) (t
 		if estimates, isSelected := byCell[tenant.GetRoutedCell()]; isSelected {
 			estimate := estimates[tenant.Key]
 			tenants = append(tenants, &cellshiftv1.Tenant{
-				Route: tenant.GetRoute(), Phase: tenant.GetMove().GetPhase(), DuplicateCells: tenant.GetDuplicateCells(),
+				Route: tenant.GetRoute(), Phase: tenant.GetMove().GetPhase(), Paused: tenant.GetMove().GetPaused(), DuplicateCells: tenant.GetDuplicateCells(),
 				Rows: int64(math.Round(estimate.Rows)), SizeBytes: int64(estimate.SizeBytes), WritesPerSecond: estimate.WritesPerSecond,
 			})
 		}
@@ -219,9 +219,14 @@ func (s operatorService) DrainCell(ctx context.Context, request *cellshiftv1.Dra
 			return nil, err
 		}
 	}
+	// No cutover into the cell starts from here on, and the mirror gets those that have started.
+	if err := s.store.Synchronize(ctx); err != nil {
+		return nil, err
+	}
 	if request.GetCancel() {
 		return &cellshiftv1.DrainCellResponse{}, nil
 	}
+	earlierMoves := s.listMovesBeforeDrain(name)
 	sizes, tenants, err := s.measureCells(ctx, append(targets, name), cellshiftv1.LoadMetric_LOAD_METRIC_SIZE)
 	if err != nil {
 		return nil, err
@@ -247,7 +252,32 @@ func (s operatorService) DrainCell(ctx context.Context, request *cellshiftv1.Dra
 	if !request.GetDryRun() {
 		err = s.queueProposals(ctx, response.Moves, request.GetOptions())
 	}
+	earlierMoves = slices.DeleteFunc(earlierMoves, func(earlier *cellshiftv1.ProposedMove) bool {
+		return slices.ContainsFunc(response.Moves, func(move *cellshiftv1.ProposedMove) bool { return move.GetTenant() == earlier.GetTenant() })
+	})
+	response.Moves = append(response.Moves, earlierMoves...)
 	return response, err
+}
+
+// listMovesBeforeDrain returns the unfinished moves on which it depends whether cell name becomes empty.
+func (s operatorService) listMovesBeforeDrain(name string) (moves []*cellshiftv1.ProposedMove) {
+	for key, entry := range s.store.Tenants.List() {
+		move := entry.Value.GetMove()
+		proposal := &cellshiftv1.ProposedMove{Tenant: key, Source: move.GetSource(), Target: move.GetTarget()}
+		switch {
+		case !authority.IsBeforeFlip(move):
+			continue
+		case move.GetTarget() == name && entry.Value.GetCutover() != nil:
+			proposal.Error = "its cutover into the cell has begun: repeat `cellshift cell drain`"
+		case move.GetSource() != name:
+			continue
+		case move.GetPaused():
+			proposal.Error = "its earlier move is paused: run `cellshift move resume`"
+		}
+		moves = append(moves, proposal)
+	}
+	slices.SortFunc(moves, func(a, b *cellshiftv1.ProposedMove) int { return cmp.Compare(a.GetTenant(), b.GetTenant()) })
+	return moves
 }
 
 func (s operatorService) Rebalance(ctx context.Context, request *cellshiftv1.RebalanceRequest) (*cellshiftv1.RebalanceResponse, error) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/fleet"
@@ -50,6 +51,12 @@ func (s operatorService) StartMove(ctx context.Context, request *cellshiftv1.Sta
 	if err != nil {
 		return nil, err
 	}
+	// The admission checks every move but one that takes over the reverse job.
+	if tenant.GetJob().GetTarget() == request.GetTarget() {
+		if err := s.fleet.CheckNotLost(ctx, tenant); err != nil {
+			return nil, err
+		}
+	}
 	tenant, err = s.applyCommand(ctx, "start-move", tenant.Key, s.newStart(ctx, request, time.Now()))
 	if err != nil {
 		return nil, err
@@ -60,15 +67,14 @@ func (s operatorService) StartMove(ctx context.Context, request *cellshiftv1.Sta
 // newStart returns the transition that starts a move. createTime orders the queued moves of one priority.
 func (s operatorService) newStart(ctx context.Context, request *cellshiftv1.StartMoveRequest, createTime time.Time) func(authority.Tenant) error {
 	return func(tenant authority.Tenant) error {
-		target, err := s.fleet.GetReadyCell(request.GetTarget())
-		if err := cmp.Or(err, checkOptions(request.GetOptions())); err != nil {
+		if err := cmp.Or(s.fleet.CheckAcceptsTenants(request.GetTarget()), checkOptions(request.GetOptions())); err != nil {
 			return err
 		}
-		if target.GetDraining() {
-			return authority.NewError(authority.ErrInvalidState, "cell %s is draining and accepts no tenants", request.GetTarget())
+		if source := request.GetSource(); source != "" && source != tenant.GetCell() {
+			return authority.NewError(authority.ErrInvalidState, "tenant %q is on cell %s, expected %s", tenant.Key, tenant.GetCell(), source)
 		}
 		previous := tenant.Move
-		err = tenant.StartMove(getCaller(ctx).requestID, request.GetTarget(), request.GetOptions())
+		err := tenant.StartMove(getCaller(ctx).requestID, request.GetTarget(), request.GetOptions())
 		if tenant.Move != previous {
 			tenant.Move.CreateTime = timestamppb.New(createTime)
 		}
@@ -85,7 +91,7 @@ func (s operatorService) applyCommand(ctx context.Context, step failpoint.Name, 
 		if err := s.store.CheckAvailableSince(getCaller(ctx).arrivalTime); err != nil {
 			return err
 		}
-		return change(tenant)
+		return tenant.ApplyOnce(getCaller(ctx).requestID, change)
 	})
 }
 
@@ -214,7 +220,7 @@ func (s operatorService) ListMoves(ctx context.Context, request *cellshiftv1.Lis
 	limit := cmp.Or(max(0, int(request.GetLimit())), maxListedMoves)
 	search := strings.ToLower(request.GetSearch())
 	isMatch := func(move *cellshiftv1.Move) bool {
-		return search == "" || slices.ContainsFunc([]string{move.GetTenant(), move.GetSource(), move.GetTarget(), authority.GetPhaseName(move.GetPhase())},
+		return search == "" || search == "paused" && move.GetPaused() || slices.ContainsFunc([]string{move.GetTenant(), move.GetSource(), move.GetTarget(), authority.GetPhaseName(move.GetPhase())},
 			func(text string) bool { return strings.Contains(strings.ToLower(text), search) })
 	}
 	isFailureSearch := search == authority.GetPhaseName(cellshiftv1.Phase_PHASE_FAILED)
@@ -266,16 +272,26 @@ func (s operatorService) updateMove(ctx context.Context, text string, change fun
 	return s.describeMove(tenant), nil
 }
 
+// updateNamedMove is updateMove for the move that request names.
+func (s operatorService) updateNamedMove(ctx context.Context, request *cellshiftv1.MoveRequest, change func(authority.Tenant) error) (*cellshiftv1.MoveResponse, error) {
+	return s.updateMove(ctx, request.GetTenant(), func(tenant authority.Tenant) error {
+		if err := tenant.CheckMoveID(request.GetMoveId()); err != nil {
+			return err
+		}
+		return change(tenant)
+	})
+}
+
 func (s operatorService) PauseMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
-	return s.updateMove(ctx, request.GetTenant(), func(tenant authority.Tenant) error { return tenant.SetPaused(true) })
+	return s.updateNamedMove(ctx, request, func(tenant authority.Tenant) error { return tenant.SetPaused(true) })
 }
 
 func (s operatorService) ResumeMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
-	return s.updateMove(ctx, request.GetTenant(), func(tenant authority.Tenant) error { return tenant.SetPaused(false) })
+	return s.updateNamedMove(ctx, request, func(tenant authority.Tenant) error { return tenant.SetPaused(false) })
 }
 
 func (s operatorService) VerifyMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
-	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.RequestVerification)
+	return s.updateNamedMove(ctx, request, authority.Tenant.RequestVerification)
 }
 
 func (s operatorService) AbortMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
@@ -283,24 +299,54 @@ func (s operatorService) AbortMove(ctx context.Context, request *cellshiftv1.Mov
 	if err != nil {
 		return nil, err
 	}
-	if fleet.HasFailedActivation(tenant) {
+	if fleet.HasFailedActivation(tenant) && tenant.CheckMoveID(request.GetMoveId()) == nil {
 		if err := s.fleet.ReturnToSource(ctx, tenant); err != nil {
 			return nil, err
 		}
 	}
-	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.AbortMove)
+	return s.updateNamedMove(ctx, request, func(tenant authority.Tenant) error {
+		if tenant.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD {
+			tenant.RecordProgress(s.store.GetReportedProgress(tenant.GetJob()))
+		}
+		return tenant.AbortMove()
+	})
 }
 
 func (s operatorService) CutoverMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
-	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.RequestCutover)
+	return s.updateNamedMove(ctx, request, authority.Tenant.RequestCutover)
 }
 
 func (s operatorService) RevertMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
-	return s.updateMove(ctx, request.GetTenant(), func(tenant authority.Tenant) error { return tenant.RevertMove(getCaller(ctx).requestID) })
+	tenant, err := s.readMove(ctx, request.GetTenant())
+	if err := cmp.Or(err, s.fleet.CheckNotLost(ctx, tenant)); err != nil {
+		return nil, err
+	}
+	return s.updateNamedMove(ctx, request, func(tenant authority.Tenant) error {
+		if err := tenant.RevertMove(getCaller(ctx).requestID); err != nil {
+			return err
+		}
+		return s.fleet.CheckAcceptsTenants(tenant.GetMove().GetTarget())
+	})
+}
+
+func (s operatorService) PromoteOldCopy(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	tenant, err := s.readTenant(ctx, request.GetTenant())
+	if err == nil && !tenant.HasApplied(getCaller(ctx).requestID) {
+		if err := tenant.CheckMoveID(request.GetMoveId()); err != nil {
+			return nil, err
+		}
+		tenant, err = s.fleet.PromoteOldCopy(ctx, tenant, func(change func(authority.Tenant) error) (authority.Tenant, error) {
+			return s.applyCommand(ctx, "update-move", tenant.Key, change)
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.describeMove(tenant), nil
 }
 
 func (s operatorService) PurgeMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
-	return s.updateMove(ctx, request.GetTenant(), authority.Tenant.PurgeCopies)
+	return s.updateNamedMove(ctx, request, authority.Tenant.PurgeCopies)
 }
 
 func (s operatorService) SetMoveLimits(ctx context.Context, request *cellshiftv1.SetMoveLimitsRequest) (*cellshiftv1.MoveResponse, error) {

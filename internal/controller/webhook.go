@@ -49,7 +49,7 @@ func (c *controller) deliverPhaseEvents(ctx context.Context) {
 	for {
 		changed := c.store.PhaseEvents.Changed.GetChannel()
 		entries := slices.SortedFunc(maps.Values(c.store.PhaseEvents.List()), func(a, b authority.Entry[*authorityv1.PhaseEvent]) int {
-			return cmp.Compare(a.Revision, b.Revision)
+			return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Value.GetIndex(), b.Value.GetIndex()))
 		})
 		for _, entry := range entries {
 			if !c.deliverPhaseEvent(ctx, entry) {

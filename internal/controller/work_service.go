@@ -1,8 +1,10 @@
 package controller
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -13,14 +15,16 @@ import (
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
-	"github.com/cellshift/cellshift/internal/controller/fleet"
 	"github.com/cellshift/cellshift/internal/failpoint"
 )
 
 // streamInterval is the longest silence on a stream. Clients probe a controller after twice as long.
 const streamInterval = 250 * time.Millisecond
 
-var errMigrating = authority.NewError(authority.ErrTryLater, "`cellshift migrate` has paused the cutovers")
+var (
+	errMigrating   = authority.NewError(authority.ErrTryLater, "`cellshift migrate` has paused the cutovers")
+	errGuardFailed = authority.NewError(authority.ErrTryLater, "a migration has begun or ended, or the target's record has changed")
+)
 
 type workService struct{ *controller }
 
@@ -67,7 +71,7 @@ func (s workService) listJobs(mover *authorityv1.MoverId) []*cellshiftv1.Job {
 		if plan := entry.Value; !plan.GetFinished() && proto.Equal(plan.GetMover(), mover) {
 			jobs = append(jobs, &cellshiftv1.Job{
 				Id: id, Generation: plan.GetGeneration(), Tenant: plan.GetTenant(), Epoch: plan.GetEpoch(),
-				Source: s.getCellAccess(plan.GetSource()), Target: s.getCellAccess(plan.GetTarget()), Limits: s.store.GetLimits(nil),
+				Source: s.fleet.GetCellAccess(plan.GetSource()), Target: s.fleet.GetCellAccess(plan.GetTarget()), Limits: s.store.GetLimits(nil),
 				Action: &cellshiftv1.Job_Planning{Planning: &cellshiftv1.Planning{OnCollision: plan.GetOnCollision()}},
 			})
 		}
@@ -76,15 +80,11 @@ func (s workService) listJobs(mover *authorityv1.MoverId) []*cellshiftv1.Job {
 	return jobs
 }
 
-func (s workService) getCellAccess(name string) *cellshiftv1.CellAccess {
-	return &cellshiftv1.CellAccess{Name: name, Dsn: string(fleet.GetSessionDSN(s.store.Cells.Get(name)))}
-}
-
 func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 	record, move := tenant.GetJob(), tenant.GetMove()
 	job := &cellshiftv1.Job{
 		Id: record.GetId(), Generation: record.GetGeneration(), Tenant: string(tenant.Key), Epoch: record.GetEpoch(),
-		Source: s.getCellAccess(record.GetSource()), Target: s.getCellAccess(record.GetTarget()), Limits: s.store.GetLimits(move),
+		Source: s.fleet.GetCellAccess(record.GetSource()), Target: s.fleet.GetCellAccess(record.GetTarget()), Limits: s.store.GetLimits(move),
 		Paused: move.GetPaused() && record.GetKind() != authorityv1.JobKind_JOB_KIND_RELEASE,
 	}
 	if !authority.IsReplication(record) {
@@ -101,7 +101,7 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 		ReverseAfterCutover: true, CopyAudit: tenant.GetJobCopyAudit(), IsReverse: record.GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE,
 	}
 	if !replication.GetIsReverse() {
-		replication.CutoverAllowed = tenant.IsCutoverAllowed(s.scheduler.IsWindowOpen())
+		replication.CutoverAllowed = tenant.IsCutoverAllowed(s.scheduler.IsWindowOpen()) && !s.store.Cells.Get(record.GetTarget()).GetDraining()
 		replication.VerificationRequest = move.GetVerificationRequest()
 		replication.CancelWritersAfterMs = move.GetOptions().GetCancelWritersAfterMs()
 		replication.IsRevert = tenant.IsReverting()
@@ -195,25 +195,44 @@ func (s workService) PrepareSequences(ctx context.Context, request *cellshiftv1.
 
 func (s workService) PrepareCutover(ctx context.Context, request *cellshiftv1.PrepareCutoverRequest) (*cellshiftv1.PrepareCutoverResponse, error) {
 	migration := s.store.Migration.GetEntry()
+	key, _ := authority.GetJobTenant(request.GetLease().GetJobId())
+	targetName := s.store.GetTenant(key).GetJob().GetTarget()
+	target := s.store.Cells.GetEntry(targetName)
 	var refusal error
 	tenant, err := s.updateJob(ctx, "prepare", request.GetLease(), func(tenant authority.Tenant) error {
 		attempt := tenant.GetAttempt()
 		refusal = tenant.PrepareCutover(getCaller(ctx).requestID, request, s.scheduler.IsWindowOpen())
-		if refusal == nil && tenant.GetAttempt() != attempt && migration.Value.GetId() != "" {
+		switch {
+		case refusal != nil || tenant.GetAttempt() == attempt:
+		case migration.Value.GetId() != "":
 			refusal = errMigrating
+		case tenant.GetJob().GetTarget() != targetName:
+			refusal = errGuardFailed
+		case target.Value.GetDraining():
+			refusal = authority.NewError(authority.ErrTryLater, "cell %s is draining and accepts no tenants", targetName)
 		}
 		return refusal
-	}, s.store.Migration.NewGuard(migration.Revision))
+	}, s.store.Migration.NewGuard(migration.Revision), s.store.Cells.NewGuard(targetName, target.Revision))
 	if refusal == nil && errors.Is(err, authority.ErrSuperseded) {
-		err = errMigrating // The guard has failed, and the lease is still valid.
+		err = errGuardFailed // The lease is still valid.
 	}
 	return &cellshiftv1.PrepareCutoverResponse{Attempt: tenant.GetAttempt()}, err
 }
 
 func (s workService) DecideCutover(ctx context.Context, request *cellshiftv1.DecideCutoverRequest) (*cellshiftv1.DecideCutoverResponse, error) {
-	tenant, err := s.updateJob(ctx, "decide", request.GetLease(), func(tenant authority.Tenant) error {
-		return tenant.DecideCutover(request.GetLease(), request.GetAttempt(), request.GetCommit())
-	})
+	decide := func(commit bool, guards ...authority.Guard) (authority.Tenant, error) {
+		return s.updateJob(ctx, "decide", request.GetLease(), func(tenant authority.Tenant) error {
+			return tenant.DecideCutover(request.GetLease(), request.GetAttempt(), commit)
+		}, guards...)
+	}
+	// A later file can give the tenant rows that the attempt has not copied, and that the purge would delete. An earlier release sends no digest.
+	file := s.store.Tenancy.GetEntry()
+	digest := sha256.Sum256(file.Value.GetContent())
+	hasCurrentFile := len(request.GetTenancyDigest()) == 0 || bytes.Equal(request.GetTenancyDigest(), digest[:])
+	tenant, err := decide(request.GetCommit() && hasCurrentFile, s.store.Tenancy.NewGuard(file.Revision))
+	if errors.Is(err, authority.ErrSuperseded) {
+		tenant, err = decide(false) // It fails again unless only the guard has failed.
+	}
 	if err != nil {
 		return nil, err
 	}

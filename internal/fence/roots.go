@@ -46,9 +46,14 @@ func listKeys(ctx context.Context, querier pg.Querier, schema *tenancy.Schema, k
 }
 
 // RevokeDuplicate puts a tenant that is active at ownerEpoch into StateForeign, given that the route names owner at
-// that epoch. Unlike a seal, it does not mark the rows as an old copy: they are another customer's, and no purge may delete them.
+// that or a later epoch. Unlike a seal, it does not mark the rows as an old copy: they are another customer's, and no purge may delete them.
 func RevokeDuplicate(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, ownerEpoch domain.Epoch, owner domain.CellName) error {
 	return wrapError("revocation", tenant, executeSQL(ctx, conn, formatCall("revoke_duplicate", tenant, formatInteger(ownerEpoch), pg.QuoteLiteral(owner))))
+}
+
+// AssignKey puts a tenant that is in StateForeign at an earlier epoch into StateActive, given that the cell has claimed its key at epoch.
+func AssignKey(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, epoch domain.Epoch) error {
+	return wrapError("assign key", tenant, executeSQL(ctx, conn, formatCall("assign_key", tenant, formatInteger(epoch))))
 }
 
 // WaitForSignUps returns when ListUnexpectedRoots sees every root row that can still commit under a key that

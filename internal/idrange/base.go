@@ -38,3 +38,17 @@ func ListShareBases(ctx context.Context, q pg.Querier) (map[Column]int64, error)
 	}
 	return bases, nil
 }
+
+// ReadIssuedRange returns the bounds of the values above base, up to last, that the cell's current share has supplied to a column.
+// Both are 0 unless an ascending sequence with a share supplies it.
+func ReadIssuedRange(ctx context.Context, q pg.Querier, tableOID uint32, column string) (base, last int64, err error) {
+	if err := q.QueryRow(ctx, sequenceUseSQL+`
+		SELECT coalesce(max(s.base_value), 0), coalesce(min(pg_sequence_last_value(u.sequence_oid)), 0)
+		FROM cellshift.sequence_share s
+		JOIN sequence_use u ON u.sequence_oid = to_regclass(s.sequence_name)
+		JOIN pg_attribute a ON a.attrelid = u.table_oid AND a.attnum = u.column_number
+		WHERE NOT s.is_descending AND u.table_oid = $1 AND a.attname = $2`, tableOID, column).Scan(&base, &last); err != nil {
+		return 0, 0, fmt.Errorf("read the sequence share of column %s: %w", column, err)
+	}
+	return base, last, nil
+}

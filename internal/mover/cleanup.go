@@ -148,6 +148,9 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 			if err := target.WaitForOldReaders(ctx, job.status.SetWaitingFor); err != nil {
 				return err
 			}
+			if err := fence.RecordPurge(ctx, target.Control, job.lease); err != nil {
+				return err
+			}
 		}
 		if err := deletion.DeleteRows(ctx); err != nil {
 			return err

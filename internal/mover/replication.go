@@ -30,7 +30,7 @@ func (job *job) replicateTenant(ctx context.Context) error {
 			return err
 		}
 		stopReports := changelog.ReportSlotBlockers(ctx, domain.CellName(current.GetSource().GetName()), shared.DSN, job.status.SetWaitingFor)
-		reader, err := shared.GetReader(ctx)
+		reader, err := shared.GetReader(ctx, func(ctx context.Context) error { return job.mover.sendHeartbeat(ctx, false) })
 		stopReports()
 		if err != nil {
 			return fmt.Errorf("cell %s: %w", current.GetSource().GetName(), err)

@@ -43,6 +43,7 @@ var sessionSettings = map[string]string{
 	"quote_all_identifiers":               "off",
 	"transform_null_equals":               "off",
 	"gin_fuzzy_search_limit":              "0",
+	"default_tablespace":                  "",
 	"row_security":                        "off",
 	"jit":                                 "off",
 	"statement_timeout":                   "0",
@@ -75,7 +76,14 @@ func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
 	maps.Copy(config.RuntimeParams, GetKeepaliveSettings())
-	config.AfterConnect = disableTransactionTimeout
+	expectedCell := config.RuntimeParams[expectedCellParameter]
+	delete(config.RuntimeParams, expectedCellParameter)
+	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		if err := checkExpectedCell(ctx, conn, expectedCell); err != nil {
+			return err
+		}
+		return disableTransactionTimeout(ctx, conn)
+	}
 	selectPrimary(&config.Config)
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = connectTimeout

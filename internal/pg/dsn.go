@@ -17,7 +17,7 @@ import (
 var (
 	// urlPattern splits a URL into scheme, credentials, hosts, path and query. net/url rejects some lists of hosts.
 	urlPattern     = regexp.MustCompile(`^(postgres(?:ql)?://)([^/?]*@)?([^/?]*)([^?]*)\??(.*)$`)
-	keywordPattern = regexp.MustCompile(`(\w+)\s*=\s*('(?:\\.|[^'\\])*'|(?:\\.|[^\s\\])*)`)
+	keywordPattern = regexp.MustCompile(`([\w.]+)\s*=\s*('(?:\\.|[^'\\])*'|(?:\\.|[^\s\\])*)`)
 	escapePattern  = regexp.MustCompile(`\\(.)`)
 	keywordEscaper = strings.NewReplacer(`'`, `\'`, `\`, `\\`)
 )

@@ -881,8 +881,10 @@ func (x *Move) GetWarnings() []string {
 }
 
 type MoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// If it is set, a command fails unless this is the ID of the tenant's latest move.
+	MoveId        string `protobuf:"bytes,2,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +922,13 @@ func (*MoveRequest) Descriptor() ([]byte, []int) {
 func (x *MoveRequest) GetTenant() string {
 	if x != nil {
 		return x.Tenant
+	}
+	return ""
+}
+
+func (x *MoveRequest) GetMoveId() string {
+	if x != nil {
+		return x.MoveId
 	}
 	return ""
 }
@@ -2624,8 +2633,10 @@ type Tenant struct {
 	Phase Phase `protobuf:"varint,5,opt,name=phase,proto3,enum=cellshift.v1.Phase" json:"phase,omitempty"`
 	// Other cells that hold a root row with this key.
 	DuplicateCells []string `protobuf:"bytes,6,rep,name=duplicate_cells,json=duplicateCells,proto3" json:"duplicate_cells,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest move is paused.
+	Paused        bool `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -2698,6 +2709,13 @@ func (x *Tenant) GetDuplicateCells() []string {
 		return x.DuplicateCells
 	}
 	return nil
+}
+
+func (x *Tenant) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 type ListTenantsRequest struct {
@@ -2937,10 +2955,12 @@ func (x *PlanMoveResponse) GetPlan() *Plan {
 }
 
 type StartMoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Target        string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
-	Options       *MoveOptions           `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tenant  string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Target  string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Options *MoveOptions           `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
+	// If it is set, the start fails unless this cell owns the tenant.
+	Source        string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2994,6 +3014,13 @@ func (x *StartMoveRequest) GetOptions() *MoveOptions {
 		return x.Options
 	}
 	return nil
+}
+
+func (x *StartMoveRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
 }
 
 type StartMovesRequest struct {
@@ -4900,9 +4927,10 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"copyAudits\x12\x14\n" +
 	"\x05owner\x18\x17 \x01(\tR\x05owner\x128\n" +
 	"\bdeadline\x18\x1e \x01(\v2\x1c.cellshift.v1.DeadlineStatusR\bdeadline\x12\x1a\n" +
-	"\bwarnings\x182 \x03(\tR\bwarnings\"%\n" +
+	"\bwarnings\x182 \x03(\tR\bwarnings\">\n" +
 	"\vMoveRequest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"6\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
+	"\amove_id\x18\x02 \x01(\tR\x06moveId\"6\n" +
 	"\fMoveResponse\x12&\n" +
 	"\x04move\x18\x01 \x01(\v2\x12.cellshift.v1.MoveR\x04move\"J\n" +
 	"\x13ApplyTenancyRequest\x12\x12\n" +
@@ -5012,7 +5040,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"T\n" +
 	"\x14EndMigrationResponse\x12 \n" +
 	"\vdifferences\x18\x01 \x03(\tR\vdifferences\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\xe6\x01\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\xfe\x01\n" +
 	"\x06Tenant\x12)\n" +
 	"\x05route\x18\x01 \x01(\v2\x13.cellshift.v1.RouteR\x05route\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x1d\n" +
@@ -5020,7 +5048,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12*\n" +
 	"\x11writes_per_second\x18\x04 \x01(\x01R\x0fwritesPerSecond\x12)\n" +
 	"\x05phase\x18\x05 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12'\n" +
-	"\x0fduplicate_cells\x18\x06 \x03(\tR\x0eduplicateCells\"n\n" +
+	"\x0fduplicate_cells\x18\x06 \x03(\tR\x0eduplicateCells\x12\x16\n" +
+	"\x06paused\x18\a \x01(\bR\x06paused\"n\n" +
 	"\x12ListTenantsRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12.\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x18.cellshift.v1.LoadMetricR\x05order\x12\x14\n" +
@@ -5035,11 +5064,12 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x10PlanMoveResponse\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12&\n" +
-	"\x04plan\x18\x03 \x01(\v2\x12.cellshift.v1.PlanR\x04plan\"w\n" +
+	"\x04plan\x18\x03 \x01(\v2\x12.cellshift.v1.PlanR\x04plan\"\x8f\x01\n" +
 	"\x10StartMoveRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x123\n" +
-	"\aoptions\x18\x03 \x01(\v2\x19.cellshift.v1.MoveOptionsR\aoptions\"I\n" +
+	"\aoptions\x18\x03 \x01(\v2\x19.cellshift.v1.MoveOptionsR\aoptions\x12\x16\n" +
+	"\x06source\x18\x04 \x01(\tR\x06source\"I\n" +
 	"\x11StartMovesRequest\x124\n" +
 	"\x05moves\x18\x01 \x03(\v2\x1e.cellshift.v1.StartMoveRequestR\x05moves\"g\n" +
 	"\x0fStartMoveResult\x12\x16\n" +
@@ -5188,7 +5218,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"LoadMetric\x12\x1b\n" +
 	"\x17LOAD_METRIC_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LOAD_METRIC_SIZE\x10\x01\x12\x16\n" +
-	"\x12LOAD_METRIC_WRITES\x10\x022\xdc\x1a\n" +
+	"\x12LOAD_METRIC_WRITES\x10\x022\xa5\x1b\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetAccess\x12\x1e.cellshift.v1.GetAccessRequest\x1a\x1f.cellshift.v1.GetAccessResponse\x12U\n" +
 	"\fApplyTenancy\x12!.cellshift.v1.ApplyTenancyRequest\x1a\".cellshift.v1.ApplyTenancyResponse\x12O\n" +
@@ -5223,7 +5253,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\tAbortMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12D\n" +
 	"\vCutoverMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12C\n" +
 	"\n" +
-	"RevertMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12B\n" +
+	"RevertMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12G\n" +
+	"\x0ePromoteOldCopy\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12B\n" +
 	"\tPurgeMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12I\n" +
 	"\x10RestartCopyAudit\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12H\n" +
 	"\x0fWaiveCopyAudits\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12]\n" +
@@ -5444,66 +5475,68 @@ var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	11,  // 89: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
 	11,  // 90: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
 	11,  // 91: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 92: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 93: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
-	11,  // 94: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
-	54,  // 95: cellshift.v1.OperatorService.RestorePreservedRows:input_type -> cellshift.v1.RestorePreservedRowsRequest
-	55,  // 96: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
-	57,  // 97: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
-	59,  // 98: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
-	62,  // 99: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
-	64,  // 100: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
-	67,  // 101: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
-	69,  // 102: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
-	71,  // 103: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
-	73,  // 104: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
-	75,  // 105: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
-	78,  // 106: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
-	4,   // 107: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
-	14,  // 108: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
-	16,  // 109: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
-	20,  // 110: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
-	23,  // 111: cellshift.v1.OperatorService.PlanSequenceJumps:output_type -> cellshift.v1.PlanSequenceJumpsResponse
-	25,  // 112: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
-	27,  // 113: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
-	30,  // 114: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
-	32,  // 115: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
-	34,  // 116: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
-	36,  // 117: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
-	43,  // 118: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
-	38,  // 119: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
-	40,  // 120: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
-	45,  // 121: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
-	12,  // 122: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
-	49,  // 123: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
-	49,  // 124: cellshift.v1.OperatorService.PlanBatch:output_type -> cellshift.v1.StartMovesResponse
-	12,  // 125: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
-	51,  // 126: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
-	12,  // 127: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
-	53,  // 128: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
-	12,  // 129: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 130: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 131: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 132: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 133: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 134: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 135: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 136: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
-	12,  // 137: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
-	12,  // 138: cellshift.v1.OperatorService.RestorePreservedRows:output_type -> cellshift.v1.MoveResponse
-	12,  // 139: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
-	60,  // 140: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
-	60,  // 141: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
-	63,  // 142: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
-	65,  // 143: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
-	68,  // 144: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
-	70,  // 145: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
-	72,  // 146: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
-	74,  // 147: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
-	76,  // 148: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
-	79,  // 149: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
-	107, // [107:150] is the sub-list for method output_type
-	64,  // [64:107] is the sub-list for method input_type
+	11,  // 92: cellshift.v1.OperatorService.PromoteOldCopy:input_type -> cellshift.v1.MoveRequest
+	11,  // 93: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
+	11,  // 94: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
+	11,  // 95: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
+	54,  // 96: cellshift.v1.OperatorService.RestorePreservedRows:input_type -> cellshift.v1.RestorePreservedRowsRequest
+	55,  // 97: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
+	57,  // 98: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
+	59,  // 99: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
+	62,  // 100: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
+	64,  // 101: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
+	67,  // 102: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
+	69,  // 103: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
+	71,  // 104: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
+	73,  // 105: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
+	75,  // 106: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
+	78,  // 107: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
+	4,   // 108: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
+	14,  // 109: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
+	16,  // 110: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
+	20,  // 111: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
+	23,  // 112: cellshift.v1.OperatorService.PlanSequenceJumps:output_type -> cellshift.v1.PlanSequenceJumpsResponse
+	25,  // 113: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
+	27,  // 114: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
+	30,  // 115: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
+	32,  // 116: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
+	34,  // 117: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
+	36,  // 118: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
+	43,  // 119: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
+	38,  // 120: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
+	40,  // 121: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
+	45,  // 122: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
+	12,  // 123: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
+	49,  // 124: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
+	49,  // 125: cellshift.v1.OperatorService.PlanBatch:output_type -> cellshift.v1.StartMovesResponse
+	12,  // 126: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
+	51,  // 127: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
+	12,  // 128: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
+	53,  // 129: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
+	12,  // 130: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 131: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 132: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 133: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 134: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 135: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 136: cellshift.v1.OperatorService.PromoteOldCopy:output_type -> cellshift.v1.MoveResponse
+	12,  // 137: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
+	12,  // 138: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
+	12,  // 139: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
+	12,  // 140: cellshift.v1.OperatorService.RestorePreservedRows:output_type -> cellshift.v1.MoveResponse
+	12,  // 141: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
+	60,  // 142: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
+	60,  // 143: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
+	63,  // 144: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
+	65,  // 145: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
+	68,  // 146: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
+	70,  // 147: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
+	72,  // 148: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
+	74,  // 149: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
+	76,  // 150: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
+	79,  // 151: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
+	108, // [108:152] is the sub-list for method output_type
+	64,  // [64:108] is the sub-list for method input_type
 	64,  // [64:64] is the sub-list for extension type_name
 	64,  // [64:64] is the sub-list for extension extendee
 	0,   // [0:64] is the sub-list for field type_name

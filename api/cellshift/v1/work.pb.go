@@ -3134,10 +3134,12 @@ func (x *PrepareCutoverResponse) GetAttempt() int64 {
 }
 
 type DecideCutoverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lease         *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	Attempt       int64                  `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Commit        bool                   `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lease   *JobLease              `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Attempt int64                  `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Commit  bool                   `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	// SHA-256 of the tenancy file under which the attempt has run. A commit under another than the current file becomes an abort.
+	TenancyDigest []byte `protobuf:"bytes,4,opt,name=tenancy_digest,json=tenancyDigest,proto3" json:"tenancy_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3191,6 +3193,13 @@ func (x *DecideCutoverRequest) GetCommit() bool {
 		return x.Commit
 	}
 	return false
+}
+
+func (x *DecideCutoverRequest) GetTenancyDigest() []byte {
+	if x != nil {
+		return x.TenancyDigest
+	}
+	return nil
 }
 
 type DecideCutoverResponse struct {
@@ -3764,11 +3773,12 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\bprogress\x18\x02 \x01(\v2\x16.cellshift.v1.ProgressR\bprogress\x12>\n" +
 	"\rpause_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"2\n" +
 	"\x16PrepareCutoverResponse\x12\x18\n" +
-	"\aattempt\x18\x01 \x01(\x03R\aattempt\"v\n" +
+	"\aattempt\x18\x01 \x01(\x03R\aattempt\"\x9d\x01\n" +
 	"\x14DecideCutoverRequest\x12,\n" +
 	"\x05lease\x18\x01 \x01(\v2\x16.cellshift.v1.JobLeaseR\x05lease\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x03R\aattempt\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\bR\x06commit\"5\n" +
+	"\x06commit\x18\x03 \x01(\bR\x06commit\x12%\n" +
+	"\x0etenancy_digest\x18\x04 \x01(\fR\rtenancyDigest\"5\n" +
 	"\x15DecideCutoverResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\"\xb1\x01\n" +
 	"\x16CompleteCutoverRequest\x12,\n" +

@@ -138,6 +138,9 @@ func listResultFields(move *cellshiftv1.Move) []field {
 		getVerifiedField(move.GetProgress()),
 		{label: "write pause", value: textformat.FormatMilliseconds(move.GetPauseMs())},
 	}
+	if len(move.GetAttempts()) == 0 && move.GetProgress().GetRowsCopied() == 0 {
+		fields = nil // A purge or a promotion has created the move, without a copy or a cutover.
+	}
 	if reverse := move.GetReverse(); reverse.GetRunning() {
 		fields = append(fields, field{label: "reverse", value: fmt.Sprintf("replicating to %s until %s",
 			move.GetSource(), formatTime(reverse.GetExpireTime()))})

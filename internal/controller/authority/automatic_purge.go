@@ -13,6 +13,6 @@ func (t Tenant) IsPurgeDue(now time.Time) bool {
 	move := t.GetMove()
 	expireTime := move.GetReverse().GetExpireTime()
 	return move.GetPhase() == cellshiftv1.Phase_PHASE_MOVED && move.GetError() == "" && move.GetTarget() == t.GetCell() && t.GetJob() == nil &&
-		expireTime != nil && now.After(expireTime.AsTime()) && len(t.GetRetainedCells()) > 0 &&
+		expireTime != nil && now.After(expireTime.AsTime()) && now.After(t.GetRetentionEndTime().AsTime()) && len(t.GetRetainedCells()) > 0 &&
 		!slices.ContainsFunc(t.GetRetainedCells(), func(cell string) bool { return t.findCopyAudit(cell).GetState() != auditPassed })
 }

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -152,7 +153,7 @@ func (t Tenant) addInterruptedCopyAudit() {
 		return
 	}
 	for _, cell := range slices.Backward(t.RetainedCells) {
-		if t.findCopyAudit(cell) == nil {
+		if t.findCopyAudit(cell) == nil && !slices.Contains(t.PartialCells, cell) {
 			t.addCopyAudit(cell)
 			t.findCopyAudit(cell).State = auditInterrupted
 			return
@@ -188,6 +189,7 @@ func (t Tenant) restartCopyAudit(audit *cellshiftv1.CopyAudit) {
 func (t Tenant) resumeCopyAudit() {
 	if audit := t.getLatestCopyAudit(); audit.GetState() == auditRunning && t.Job == nil {
 		audit.HasLogGap = true
+		t.RetentionEndTime = cmp.Or(t.RetentionEndTime, t.Move.GetReverse().GetExpireTime())
 		t.startReverseJob(audit.GetCell(), 0)
 	}
 }

@@ -58,7 +58,7 @@ func (t Tenant) PrepareCutover(requestID string, request *cellshiftv1.PrepareCut
 	t.Attempt++
 	t.PrepareRequestId = requestID
 	t.Cutover = &authorityv1.Cutover{Attempt: t.Attempt, Reverse: true, PauseTimeout: request.GetPauseTimeout()}
-	t.recordProgress(request.GetProgress())
+	t.RecordProgress(request.GetProgress())
 	t.setPhase(cellshiftv1.Phase_PHASE_CUTOVER)
 	return nil
 }
@@ -82,6 +82,7 @@ func (t Tenant) DecideCutover(lease *cellshiftv1.JobLease, attempt int64, commit
 	t.Cutover.Decision = authorityv1.Decision_DECISION_COMMIT
 	t.Cutover.WasTargetRetained = slices.Contains(t.RetainedCells, t.Job.GetTarget())
 	t.RetainedCells = append(SetMembership(t.RetainedCells, t.Cell, false), t.Cell)
+	t.FormerCells = SetMembership(t.FormerCells, t.Cell, true)
 	t.setOwner(t.Job.GetTarget(), t.Epoch+1, attempt)
 	t.addCopyAudit(t.Job.GetSource())
 	return nil
@@ -144,6 +145,7 @@ func (t Tenant) CompleteCutover(attempt int64, completion Completion) {
 		return
 	}
 	t.Job, move.Paused, move.PauseMs, move.Mover = nil, false, completion.Timeline.GetPauseMs(), job.GetMover().GetName()
+	t.RetentionEndTime = nil
 	t.setPhase(cellshiftv1.Phase_PHASE_MOVED)
 	if cutover.GetReverse() {
 		t.startReverseJob(job.GetSource(), completion.ReverseDuration)

@@ -102,7 +102,7 @@ func (t Tenant) AssignJob(expected *authorityv1.Job, mover *authorityv1.MoverId,
 	if job == nil || !proto.Equal(job, expected) || t.Cutover != nil || job.GetNeedsAdmission() {
 		return
 	}
-	t.recordProgress(lastProgress)
+	t.RecordProgress(lastProgress)
 	job.Mover, job.Generation = mover, 0
 	if mover != nil {
 		t.Generation++
@@ -143,7 +143,7 @@ func (t Tenant) FinishJob(lease *cellshiftv1.JobLease, failure string, progress 
 	if IsReplication(job) && failure == "" {
 		return NewError(ErrInvalidArgument, "replication job %q can only finish with an error", job.GetId())
 	}
-	t.recordProgress(progress)
+	t.RecordProgress(progress)
 	switch {
 	case job.GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE:
 		t.EndReverseJob(job.GetId(), failure)
@@ -178,7 +178,7 @@ func (t Tenant) finishCleanup() {
 	case authorityv1.JobKind_JOB_KIND_ABORT:
 		t.setPhase(getFinalPhase(job.GetAfterError()))
 	case authorityv1.JobKind_JOB_KIND_PURGE:
-		t.RetainedCells = SetMembership(t.RetainedCells, job.GetTarget(), false)
+		t.RetainedCells, t.PartialCells = SetMembership(t.RetainedCells, job.GetTarget(), false), SetMembership(t.PartialCells, job.GetTarget(), false)
 		t.purgeNextCopy()
 	default:
 	}
@@ -202,6 +202,19 @@ func (t Tenant) ReleaseCopy(cell string) {
 	}
 }
 
+// IsQueuedBehindRelease reports whether a queued move waits for the cleanup of a cell that it does not use.
+func (t Tenant) IsQueuedBehindRelease() bool {
+	return t.GetMove().GetPhase() == cellshiftv1.Phase_PHASE_QUEUED && t.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_RELEASE &&
+		t.GetJob().GetTarget() != t.GetMove().GetTarget()
+}
+
+// PostponeRelease ends job jobID if IsQueuedBehindRelease. The reconciliation of its target creates the cleanup again.
+func (t Tenant) PostponeRelease(jobID string) {
+	if t.GetJob().GetId() == jobID && t.IsQueuedBehindRelease() {
+		t.Job, t.AbandonedCells = nil, SetMembership(t.AbandonedCells, t.Job.GetTarget(), true)
+	}
+}
+
 // EndReverseJob replaces a reverse job with a cleanup that keeps the copy. cause is empty at its time limit.
 func (t Tenant) EndReverseJob(jobID, cause string) {
 	if t.Job.GetId() == jobID && t.Job.GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE {
@@ -219,8 +232,8 @@ func (t Tenant) endReverse(cause string) {
 	}
 }
 
-// recordProgress keeps a job's figures for the time when no mover reports them.
-func (t Tenant) recordProgress(progress *cellshiftv1.Progress) {
+// RecordProgress keeps a job's figures for the time when no mover reports them.
+func (t Tenant) RecordProgress(progress *cellshiftv1.Progress) {
 	if progress == nil {
 		return
 	}

@@ -109,7 +109,8 @@ func (s *Store) followChanges(ctx context.Context) {
 }
 
 func (s *Store) watchChanges(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
+	// A member that is cut off from its quorum would otherwise keep the watch open, and send nothing.
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	responses := s.backend.Client.Watch(ctx, s.backend.Prefix, clientv3.WithPrefix(), clientv3.WithRev(s.revision.Load()+1))
 	for response := range responses {

@@ -46,6 +46,14 @@ func (t Tenant) CheckMove() error {
 	return NewError(ErrNotFound, "tenant %q has no move", t.Key)
 }
 
+// CheckMoveID fails unless moveID is empty or that of the latest move.
+func (t Tenant) CheckMoveID(moveID string) error {
+	if moveID != "" && moveID != t.GetMove().GetId() {
+		return NewError(ErrInvalidState, "a newer move of tenant %q has replaced move %s", t.Key, moveID)
+	}
+	return nil
+}
+
 // CheckMovable fails if no move to target is possible, whatever the state of the latest move.
 func (t Tenant) CheckMovable(target string) error {
 	if err := t.CheckRoute(); err != nil {
@@ -76,7 +84,7 @@ func (t Tenant) StartMove(requestID, target string, options *cellshiftv1.MoveOpt
 		return err
 	}
 	t.AddMissingCopyAudit()
-	t.StartRequestId = requestID
+	t.StartRequestId, t.Arrival = requestID, t.FindArrival()
 	t.HasRemapped = t.HasRemapped || isRemap(t.Move)
 	t.Move = &cellshiftv1.Move{
 		Id: NewID(), Tenant: string(t.Key), Source: t.Cell, Target: target,
@@ -111,14 +119,15 @@ func (t Tenant) RevertMove(requestID string) error {
 		return NewError(ErrInvalidState, "the move of tenant %q is in phase %s: only a finished move can be reverted",
 			t.Key, GetPhaseName(t.Move.GetPhase()))
 	}
-	if len(t.RetainedCells) == 0 {
-		return NewError(ErrInvalidState, "no previous owner holds a copy of tenant %q: use `cellshift move start`", t.Key)
+	target, err := t.FindRevertTarget()
+	if err != nil {
+		return err
 	}
 	options := &cellshiftv1.MoveOptions{Limits: proto.CloneOf(t.Move.GetOptions().GetLimits()), NoReverse: t.Move.GetOptions().GetNoReverse()}
 	if options.Limits != nil {
 		options.Limits.Deadline = nil
 	}
-	if err := t.StartMove(requestID, t.RetainedCells[len(t.RetainedCells)-1], options); err != nil {
+	if err := t.StartMove(requestID, target, options); err != nil {
 		return err
 	}
 	t.Move.IsRevert, t.Move.CutoverRequested = true, true
@@ -239,6 +248,7 @@ func (t Tenant) PurgeCopies() error {
 	t.addInterruptedCopyAudit()
 	if phase := t.Move.GetPhase(); phase != cellshiftv1.Phase_PHASE_MOVED && phase != cellshiftv1.Phase_PHASE_DONE {
 		// The copies stem from an earlier move, which must not appear as having been aborted and then done.
+		t.Arrival = t.FindArrival()
 		t.Move = &cellshiftv1.Move{
 			Id: NewID(), Tenant: string(t.Key), Source: t.RetainedCells[len(t.RetainedCells)-1], Target: t.Cell,
 			Options: &cellshiftv1.MoveOptions{}, CreateTime: timestamppb.Now(),
@@ -264,9 +274,11 @@ func (t Tenant) startPurgeJob() {
 	t.purgeNextCopy()
 }
 
-// purgeNextCopy creates the job that deletes an audited copy or audits another one, or finishes the purge.
+// purgeNextCopy creates the job that deletes an audited or partial copy or audits another one, or finishes the purge.
 func (t Tenant) purgeNextCopy() {
-	if index := slices.IndexFunc(t.RetainedCells, func(cell string) bool { return cell != t.Cell && t.findCopyAudit(cell) != nil }); index >= 0 {
+	if index := slices.IndexFunc(t.RetainedCells, func(cell string) bool {
+		return cell != t.Cell && (t.findCopyAudit(cell) != nil || slices.Contains(t.PartialCells, cell))
+	}); index >= 0 {
 		t.createJob(authorityv1.JobKind_JOB_KIND_PURGE, t.RetainedCells[index])
 		return
 	}

@@ -15,7 +15,7 @@ func TestRouteOfARevertSaysWhetherIDsChange(t *testing.T) {
 	} {
 		tenant := Tenant{Key: "1", Tenant: &authorityv1.Tenant{
 			Cell: "cell-2", Epoch: 2, RetainedCells: []string{"cell-1"},
-			Move: &cellshiftv1.Move{Phase: cellshiftv1.Phase_PHASE_MOVED, Options: &cellshiftv1.MoveOptions{OnCollision: policy}},
+			Move: &cellshiftv1.Move{Source: "cell-1", Target: "cell-2", Phase: cellshiftv1.Phase_PHASE_MOVED, Options: &cellshiftv1.MoveOptions{OnCollision: policy}},
 		}}
 		require.NoError(t, tenant.RevertMove("request"))
 		tenant.createJob(authorityv1.JobKind_JOB_KIND_FORWARD, "cell-1")

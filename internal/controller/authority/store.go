@@ -70,6 +70,7 @@ type Store struct {
 	Migration   Singleton[*authorityv1.Migration]
 	Coordinator Singleton[*authorityv1.Coordinator]
 	FleetStatus Singleton[*authorityv1.FleetStatus]
+	CommitMark  Singleton[*authorityv1.CommitMark]
 
 	backend  Backend
 	identity Singleton[*authorityv1.Identity]
@@ -108,6 +109,7 @@ func Open(ctx context.Context, backend Backend) (*Store, error) {
 	s.Migration = newSingleton[*authorityv1.Migration](s, "migration")
 	s.Coordinator = newSingleton[*authorityv1.Coordinator](s, "coordinator")
 	s.FleetStatus = newSingleton[*authorityv1.FleetStatus](s, "fleet-status")
+	s.CommitMark = newSingleton[*authorityv1.CommitMark](s, "commit-mark")
 	s.identity = newSingleton[*authorityv1.Identity](s, "identity")
 	s.availability.Store(&availability{})
 

@@ -306,6 +306,6 @@ func (s Singleton[M]) Read(ctx context.Context) (Entry[M], error) { return s.tab
 func (s Singleton[M]) Put(ctx context.Context, value M) error { return s.table.Put(ctx, "", value) }
 
 // Update applies change by compare-and-swap.
-func (s Singleton[M]) Update(ctx context.Context, change func(M) error) (M, error) {
-	return s.table.Update(ctx, "", change)
+func (s Singleton[M]) Update(ctx context.Context, change func(M) error, guards ...Guard) (M, error) {
+	return s.table.Update(ctx, "", change, guards...)
 }

@@ -3,6 +3,8 @@ package authority
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -46,7 +48,7 @@ func (s *Store) UpdateTenant(ctx context.Context, key domain.TenantKey, change f
 	return Tenant{Key: key, Tenant: record}, err
 }
 
-// getTenantSideEffects archives a replaced move, and queues a change of phase for the webhook.
+// getTenantSideEffects archives a replaced move, marks a commit, and queues the changes of phase for the webhook.
 func (s *Store) getTenantSideEffects(previous, next *authorityv1.Tenant) ([]clientv3.Op, error) {
 	var writes []clientv3.Op
 	before, after := previous.GetMove(), next.GetMove()
@@ -57,13 +59,17 @@ func (s *Store) getTenantSideEffects(previous, next *authorityv1.Tenant) ([]clie
 		}
 		writes = append(writes, put)
 	}
-	changes := after.GetPhaseChanges()
-	isChanged := before.GetId() != after.GetId() || before.GetPhase() != after.GetPhase()
-	if isChanged && len(changes) > 0 && s.Settings.Get().GetWebhookUrl() != "" {
-		event := &authorityv1.PhaseEvent{
-			Id: NewID(), Move: after.GetId(), Tenant: after.GetTenant(), Source: after.GetSource(), Target: after.GetTarget(),
-			Phase: after.GetPhase(), Error: after.GetError(), Time: changes[len(changes)-1].GetTime(),
+	if next.GetCommittedAttempt() != 0 && next.GetCommittedAttempt() != previous.GetCommittedAttempt() {
+		put, err := s.CommitMark.table.newPut("", &authorityv1.CommitMark{Tenant: after.GetTenant()})
+		if err != nil {
+			return nil, err
 		}
+		writes = append(writes, put)
+	}
+	if s.Settings.Get().GetWebhookUrl() == "" {
+		return writes, nil
+	}
+	for _, event := range listPhaseEvents(before, after) {
 		put, err := s.PhaseEvents.newPut(event.GetId(), event)
 		if err != nil {
 			return nil, err
@@ -71,6 +77,24 @@ func (s *Store) getTenantSideEffects(previous, next *authorityv1.Tenant) ([]clie
 		writes = append(writes, put)
 	}
 	return writes, nil
+}
+
+// listPhaseEvents returns an event for each change of phase that after has and before lacks. One transition can make several.
+func listPhaseEvents(before, after *cellshiftv1.Move) (events []*authorityv1.PhaseEvent) {
+	changes := after.GetPhaseChanges()
+	if known := before.GetPhaseChanges(); before.GetId() == after.GetId() && len(known) > 0 {
+		changes = changes[1+slices.IndexFunc(changes, func(change *cellshiftv1.PhaseChange) bool { return proto.Equal(change, known[len(known)-1]) }):]
+	}
+	for index, change := range changes {
+		events = append(events, &authorityv1.PhaseEvent{
+			Id: NewID(), Move: after.GetId(), Tenant: after.GetTenant(), Source: after.GetSource(), Target: after.GetTarget(),
+			Phase: change.GetPhase(), Time: change.GetTime(), Index: int64(index),
+		})
+	}
+	if len(events) > 0 {
+		events[len(events)-1].Error = after.GetError()
+	}
+	return events
 }
 
 // NewID returns a random identifier.
@@ -146,8 +170,13 @@ func (t Tenant) CheckUnique() error {
 // Claim makes cell the owner of a tenant that has none, and otherwise changes nothing.
 func (t Tenant) Claim(cell string) {
 	if t.Cell == "" {
-		t.setOwner(cell, t.Epoch+1, 0)
+		t.assignKey(cell)
 	}
+}
+
+func (t Tenant) assignKey(cell string) {
+	t.setOwner(cell, t.Epoch+1, 0)
+	t.ClaimEpoch = t.Epoch
 }
 
 // ClaimPending is Claim, and withholds the route of a new key until ConfirmClaim.
@@ -157,12 +186,17 @@ func (t Tenant) ClaimPending(cell string) {
 	t.IsClaimPending = t.IsClaimPending || isNew
 }
 
-// ConfirmClaim records the other cells that have a root row with the key of a pending claim.
-func (t Tenant) ConfirmClaim(duplicateCells []string) {
+// ConfirmClaim records the other cells that have a root row with the key of a pending claim. If only one cell has a root row, it gets
+// the key, which was never routed. The claiming cell counts as a duplicate until it refuses the key too.
+func (t Tenant) ConfirmClaim(duplicateCells []string, hasOwnerRootRow bool) {
 	if !t.IsClaimPending {
 		return
 	}
 	t.IsClaimPending = false
+	if claimingCell := t.Cell; !hasOwnerRootRow && len(duplicateCells) == 1 {
+		t.assignKey(duplicateCells[0])
+		duplicateCells = []string{claimingCell}
+	}
 	for _, cell := range duplicateCells {
 		t.DuplicateCells = SetMembership(t.DuplicateCells, cell, true)
 	}
@@ -192,6 +226,13 @@ func (t Tenant) Adopt(cell string, epoch, attempt int64) {
 	if epoch > t.Epoch+1 {
 		t.removePassedCopyAudits() // Their cells may have owned the tenant again.
 	}
+	t.Arrival, t.PartialCells = &authorityv1.Arrival{Cell: cell, Epoch: epoch}, nil
+	if t.Cell != "" {
+		t.FormerCells = SetMembership(t.FormerCells, t.Cell, true)
+	}
+	if epoch == t.Epoch+1 && t.Cell != cell {
+		t.Arrival.PreviousCell = t.Cell
+	}
 	t.setOwner(cell, epoch, attempt)
 	t.RaiseCounters(t.Generation, max(t.Attempt, attempt))
 }
@@ -205,10 +246,15 @@ func (t Tenant) RaiseCounters(generation, attempt int64) {
 
 func (t Tenant) setOwner(cell string, epoch, attempt int64) {
 	t.Cell, t.Epoch, t.CommittedAttempt, t.AbortedAttempt, t.RolledBackAttempt = cell, epoch, attempt, 0, 0
-	t.RetainedCells = SetMembership(t.RetainedCells, cell, false)
-	t.AbandonedCells = SetMembership(t.AbandonedCells, cell, false)
-	t.DuplicateCells, t.IsClaimPending = SetMembership(t.DuplicateCells, cell, false), false
-	t.IsDeleted = false
+	t.IsClaimPending, t.IsDeleted, t.IsReleased = false, false, false
+	t.forgetCopy(cell)
+}
+
+// forgetCopy removes every record of rows on cell that are not the owner's.
+func (t Tenant) forgetCopy(cell string) {
+	for _, cells := range []*[]string{&t.RetainedCells, &t.AbandonedCells, &t.PartialCells, &t.DuplicateCells, &t.FormerCells} {
+		*cells = SetMembership(*cells, cell, false)
+	}
 	t.removeCopyAudit(cell)
 }
 
@@ -239,12 +285,10 @@ func (t Tenant) ForgetCell(cell string, isReachable bool) error {
 		}
 		t.DropJob(fmt.Sprintf("cell %s was removed", cell))
 	}
-	t.RetainedCells = SetMembership(t.RetainedCells, cell, false)
-	t.AbandonedCells = SetMembership(t.AbandonedCells, cell, false)
-	t.DuplicateCells = SetMembership(t.DuplicateCells, cell, false)
-	t.removeCopyAudit(cell)
+	t.forgetCopy(cell)
 	if t.Cell == cell {
-		t.Cell, t.DuplicateCells = "", nil
+		t.Arrival = t.FindArrival()
+		t.Cell, t.DuplicateCells, t.IsClaimPending, t.IsReleased = "", nil, false, isReachable
 	}
 	return nil
 }
@@ -258,6 +302,31 @@ func (t Tenant) DropJob(cause string) {
 		t.Move.Error = cause
 		t.setPhase(cellshiftv1.Phase_PHASE_FAILED)
 	}
+}
+
+// maxAppliedRequestCount exceeds the commands for one tenant that can follow a request before its client stops repeating it.
+const maxAppliedRequestCount = 16
+
+// ApplyOnce applies change unless the request has been applied. A repetition would otherwise undo a later command.
+func (t Tenant) ApplyOnce(requestID string, change func(Tenant) error) error {
+	if t.HasApplied(requestID) {
+		return nil
+	}
+	if requestID != "" {
+		t.AppliedRequestIds = append(t.AppliedRequestIds[max(0, len(t.AppliedRequestIds)+1-maxAppliedRequestCount):], digestRequestID(requestID))
+	}
+	return change(t)
+}
+
+// HasApplied reports whether ApplyOnce has applied the request.
+func (t Tenant) HasApplied(requestID string) bool {
+	return slices.Contains(t.GetAppliedRequestIds(), digestRequestID(requestID))
+}
+
+// digestRequestID bounds the length of an ID, which the client chooses.
+func digestRequestID(requestID string) string {
+	digest := sha256.Sum256([]byte(requestID))
+	return hex.EncodeToString(digest[:8])
 }
 
 // Clone returns a copy that can be modified.

@@ -180,6 +180,9 @@ func (f *Fleet) setUpCell(ctx context.Context, s session, dsn domain.DSN) error 
 	if err := f.adoptForeignCounters(ctx, s); err != nil {
 		return err
 	}
+	if err := f.finishUnroutedCutovers(ctx, s); err != nil {
+		return err
+	}
 	if err := f.claimRootRows(ctx, s, schema); err != nil {
 		return err
 	}

@@ -23,13 +23,13 @@ func (f *Fleet) confirmServer(ctx context.Context, s session) error {
 		return err
 	}
 	for _, row := range rows {
-		if slices.Contains([]correction{correctionSeal, correctionSealOutdated}, getCorrection(s.name, row, f.store.GetTenant(row.Tenant))) {
+		if slices.Contains([]correction{correctionSeal, correctionSealOutdated, correctionFenceDuplicate}, getCorrection(s.name, row, f.store.GetTenant(row.Tenant))) {
 			return fmt.Errorf("tenant %q has left, and is not sealed yet", row.Tenant)
 		}
 	}
 	// The fence admits a key without a row as a sign-up, so a tenant whose arrival is lost needs a row that refuses it.
 	lostArrivals := slices.DeleteFunc(f.listMissingArrivals(s.name, rows), func(row fence.Status) bool {
-		return f.store.GetTenant(row.Tenant).GetCommittedAttempt() == 0
+		return !f.store.GetTenant(row.Tenant).HasMovedToOwner()
 	})
 	if err := fence.Register(ctx, s.Conn, lostArrivals); err != nil {
 		return err

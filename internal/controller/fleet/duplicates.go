@@ -6,13 +6,16 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -46,9 +49,9 @@ func (f *Fleet) checkUniqueKeys(ctx context.Context, s session, schema *tenancy.
 	var duplicates []string
 	for _, key := range keys {
 		tenant := f.store.GetTenant(key)
-		// A fence row that refuses writes, or has another epoch, marks a copy of a tenant that has moved.
+		// A fence row that refuses writes, or is from before a move, marks a copy of a tenant that has moved.
 		row, isRegistered := rows[key]
-		if isDuplicateOn(s.name, tenant) && (!isRegistered || isOwning(row) && int64(row.Epoch) == tenant.GetEpoch()) {
+		if isDuplicateOn(s.name, tenant) && (!isRegistered || isOwning(row) && tenant.IsOtherCustomerPossible(s.name, int64(row.Epoch))) {
 			duplicates = append(duplicates, fmt.Sprintf("%q (cell %s)", key, tenant.GetCell()))
 		}
 	}
@@ -72,32 +75,92 @@ func (f *Fleet) listPendingClaims(name string) (keys []domain.TenantKey) {
 	return keys
 }
 
-// confirmClaims publishes the routes of keys, which cell name has claimed, or records them as duplicates. The mirror must have the claims.
-func (f *Fleet) confirmClaims(ctx context.Context, name string, keys []domain.TenantKey) error {
+// checkClaimsConfirmed fails if a new key of cell name has waited for its route for longer than one search can take.
+func (f *Fleet) checkClaimsConfirmed(name string) error {
+	keys := slices.DeleteFunc(f.listPendingClaims(name), func(key domain.TenantKey) bool {
+		return time.Since(f.store.Tenants.GetEntry(string(key)).ObserveTime) < discoveryTimeout
+	})
+	if len(keys) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the new tenant %q has no route (%d such tenants in all) until every other cell is reachable and has no prepared sign-up", slices.Min(keys), len(keys))
+}
+
+// confirmClaims publishes the routes of keys, which the cell of s has claimed, or records them as duplicates. The mirror must have the claims.
+// While another cell cannot be searched, it only publishes the keys that no other cell can have generated.
+func (f *Fleet) confirmClaims(ctx context.Context, s session, schema *tenancy.Schema, keys []domain.TenantKey) error {
 	if len(keys) == 0 {
 		return nil
 	}
 	failpoint.Reach("controller/before-confirm-claim")
-	otherCells := f.fenceKeysOnOtherCells(ctx, name, keys)
-	err := forEach(ctx, keys, func(ctx context.Context, key domain.TenantKey) error {
+	otherCells, err := f.fenceKeysOnOtherCells(ctx, s.name, keys)
+	if err != nil {
+		slog.Debug("cannot search a cell for the keys of new tenants; only generated keys are routed meanwhile", "error", err)
+		if keys, err = filterGeneratedKeys(ctx, s, schema, keys); err != nil {
+			return err
+		}
+	}
+	contested := slices.DeleteFunc(slices.Clone(keys), func(key domain.TenantKey) bool { return len(otherCells[key]) == 0 })
+	var ownRoots []domain.TenantKey
+	if len(contested) > 0 {
+		if ownRoots, err = fence.FilterRoots(ctx, s, schema, contested); err != nil {
+			return err
+		}
+	}
+	err = forEach(ctx, keys, func(ctx context.Context, key domain.TenantKey) error {
 		_, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
-			tenant.ConfirmClaim(otherCells[key])
+			tenant.ConfirmClaim(otherCells[key], slices.Contains(ownRoots, key))
 			return nil
 		})
-		if len(otherCells[key]) > 0 {
-			slog.Warn("a tenant key exists on two cells and is not routed", "tenant", key, "owner", name, "cells", otherCells[key])
-		}
 		return err
 	})
-	return errors.Join(err, f.store.Synchronize(ctx))
+	if err := errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+		return err
+	}
+	for _, key := range contested {
+		if owner := f.store.GetTenant(key).GetCell(); owner == s.name {
+			slog.Warn("a tenant key exists on two cells and is not routed", "tenant", key, "owner", owner, "cells", otherCells[key])
+		} else if err := f.transferClaim(ctx, s, schema, key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// transferClaim closes key on the cell of s, and opens it on the cell that has won its claim. The monitors would do that some seconds later.
+func (f *Fleet) transferClaim(ctx context.Context, s session, schema *tenancy.Schema, key domain.TenantKey) error {
+	if err := f.reconcileTenant(ctx, s, key); err != nil {
+		return err
+	}
+	if err := f.clearDuplicate(ctx, s, schema, f.store.GetTenant(key)); err != nil {
+		return err
+	}
+	return f.useCell(ctx, f.store.GetTenant(key).GetCell(), func(owner session) error { return f.reconcileTenant(ctx, owner, key) })
+}
+
+// filterGeneratedKeys returns those of keys that are UUIDs, or that the root table's sequence has issued from the cell's own share.
+func filterGeneratedKeys(ctx context.Context, s session, schema *tenancy.Schema, keys []domain.TenantKey) ([]domain.TenantKey, error) {
+	if schema.RootKey.Type == "uuid" {
+		return keys, nil
+	}
+	base, last, err := idrange.ReadIssuedRange(ctx, s, schema.Root.OID, schema.RootKey.Name)
+	return slices.DeleteFunc(slices.Clone(keys), func(key domain.TenantKey) bool {
+		value, err := strconv.ParseInt(string(key), 10, 64)
+		return err != nil || value <= base || value > last
+	}), err
 }
 
 // fenceKeysOnOtherCells makes the cells other than name refuse keys, and returns the cells of each root row that is not registered there.
-// It skips a cell that does not answer, so that sign-ups do not depend on every cell: its monitor finds the row later.
-func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []domain.TenantKey) map[domain.TenantKey][]string {
+// If it fails, the result lacks a cell that does not answer, or that has a prepared sign-up.
+func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []domain.TenantKey) (map[domain.TenantKey][]string, error) {
 	var others []string
+	var failures []error
 	for other := range f.listDSNs() {
-		if string(other) != name && !f.IsUnreachable(string(other)) {
+		switch {
+		case string(other) == name:
+		case f.IsUnreachable(string(other)):
+			failures = append(failures, fmt.Errorf("cell %s is %w", other, ErrUnreachable))
+		default:
 			others = append(others, string(other))
 		}
 	}
@@ -105,7 +168,7 @@ func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []d
 	defer cancel()
 	var mutex sync.Mutex
 	cells := map[domain.TenantKey][]string{}
-	_ = forEach(ctx, others, func(ctx context.Context, other string) error {
+	err := forEach(ctx, others, func(ctx context.Context, other string) error {
 		err := f.useCell(ctx, other, func(s session) error {
 			schema, err := f.getSchema(ctx, s)
 			if err != nil {
@@ -128,40 +191,46 @@ func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []d
 			}
 			return err
 		})
-		if err != nil {
-			slog.Warn("cannot search a cell for the keys of new tenants, which are routed meanwhile", "error", err)
-		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		failures = append(failures, err)
 		return nil
 	})
-	return cells
+	return cells, errors.Join(append(failures, err)...)
 }
 
 // clearDuplicates routes a tenant again once its second root row is gone. roots is the result of fence.ListUnexpectedRoots.
 func (f *Fleet) clearDuplicates(ctx context.Context, s session, schema *tenancy.Schema, roots []domain.TenantKey) error {
 	for _, tenant := range f.ListDuplicateTenants() {
-		if !slices.Contains(tenant.GetDuplicateCells(), s.name) || slices.Contains(roots, tenant.Key) {
-			continue
-		}
-		if err := fence.Register(ctx, s.Conn, []fence.Status{newFenceRow(s.name, tenant)}); err != nil {
-			return err
-		}
-		status, err := fence.GetStatus(ctx, s, tenant.Key)
-		if err != nil {
-			return err
-		}
-		hasRow, err := hasRootRow(ctx, s, schema, tenant.Key)
-		if err != nil {
-			return err
-		}
-		if hasRow || status.State != fence.StateForeign {
-			continue
-		}
-		if _, err := f.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error {
-			tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, s.name, false)
-			return nil
-		}); err != nil {
-			return err
+		if slices.Contains(tenant.GetDuplicateCells(), s.name) && !slices.Contains(roots, tenant.Key) {
+			if err := f.clearDuplicate(ctx, s, schema, tenant); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// clearDuplicate does nothing unless the cell of s refuses the tenant's key, and has no root row with it.
+func (f *Fleet) clearDuplicate(ctx context.Context, s session, schema *tenancy.Schema, tenant authority.Tenant) error {
+	if err := fence.Register(ctx, s.Conn, []fence.Status{newFenceRow(s.name, tenant)}); err != nil {
+		return err
+	}
+	status, err := fence.GetStatus(ctx, s, tenant.Key)
+	if err != nil || status.State != fence.StateForeign {
+		return err
+	}
+	waitContext, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	if err := fence.WaitForSignUps(waitContext, s.Conn); err != nil {
+		return err
+	}
+	if hasRow, err := hasRootRow(ctx, s, schema, tenant.Key); err != nil || hasRow {
+		return err
+	}
+	_, err = f.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error {
+		tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, s.name, false)
+		return nil
+	})
+	return err
 }

@@ -78,6 +78,15 @@ func (f *Fleet) GetReadyCell(name string) (*authorityv1.Cell, error) {
 	return record, nil
 }
 
+// CheckAcceptsTenants fails unless the cell is ready and not draining.
+func (f *Fleet) CheckAcceptsTenants(name string) error {
+	record, err := f.GetReadyCell(name)
+	if record.GetDraining() {
+		return authority.NewError(authority.ErrInvalidState, "cell %s is draining and accepts no tenants until `cellshift cell drain %[1]s --cancel`", name)
+	}
+	return err
+}
+
 func newCellNotFoundError(name string) error {
 	return authority.NewError(authority.ErrNotFound, "cell %q is not registered: see `cellshift cell list`", name)
 }

@@ -55,7 +55,7 @@ func (f *Fleet) DescribeGlobalReplication() *cellshiftv1.GlobalReplication {
 	}
 	replication := &cellshiftv1.GlobalReplication{}
 	for _, name := range slices.Sorted(maps.Keys(cells)) {
-		if access := (&cellshiftv1.CellAccess{Name: string(name), Dsn: string(cells[name])}); name == home {
+		if access := f.GetCellAccess(string(name)); name == home {
 			replication.Home = access
 		} else {
 			replication.Replicas = append(replication.Replicas, access)

@@ -17,7 +17,7 @@ type tenantIndex struct {
 	claimed authority.Signal
 
 	mutex sync.Mutex
-	// claims lists the tenants in the order in which they got a route. It only grows.
+	// claims lists the tenants in the order in which they got a route or a reserved key. It only grows.
 	claims                                       []domain.TenantKey
 	withJob, queued, duplicate, pending, deleted map[domain.TenantKey]authority.Tenant
 	withOldCopy, moved                           map[domain.TenantKey]authority.Tenant
@@ -42,7 +42,7 @@ func (i *tenantIndex) applyChanges(changes []authority.Change[*authorityv1.Tenan
 		previous := authority.Tenant{Key: tenant.Key, Tenant: change.Previous.Value}
 		i.countByCell[previous.GetRoutedCell()]--
 		i.countByCell[tenant.GetRoutedCell()]++
-		if previous.GetCell() == "" && tenant.GetCell() != "" {
+		if previous.GetCell() == "" && tenant.GetCell() != "" || !previous.IsKeyReserved() && tenant.IsKeyReserved() {
 			i.claims = append(i.claims, tenant.Key)
 			i.claimed.Notify()
 		}

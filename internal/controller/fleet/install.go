@@ -143,22 +143,11 @@ func (f *Fleet) readTenancy(ctx context.Context) (*tenancy.Config, error) {
 
 // ApplyTenancy stores a tenancy file that matches every reachable cell, and updates their fences.
 func (f *Fleet) ApplyTenancy(ctx context.Context, request *cellshiftv1.ApplyTenancyRequest) (*cellshiftv1.ApplyTenancyResponse, error) {
-	file := request.GetFile()
-	config, err := tenancy.ParseNewFile(file)
+	config, err := tenancy.ParseNewFile(request.GetFile())
 	if err != nil {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "%w", err)
 	}
-	if err := f.checkTenancyBetweenCutovers(ctx, config); err != nil {
-		return nil, err
-	}
-	if err := f.checkGlobalTables(ctx, config, request.GetPreferHome()); err != nil {
-		return nil, err
-	}
-	_, err = f.store.Tenancy.Update(ctx, func(document *authorityv1.Document) error {
-		document.Content = file
-		return nil
-	})
-	if err := errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+	if err := f.storeTenancy(ctx, config, request); err != nil {
 		return nil, err
 	}
 	response := &cellshiftv1.ApplyTenancyResponse{}

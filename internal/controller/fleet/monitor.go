@@ -142,6 +142,9 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 				return err
 			})
 			m.runStep(ctx, "confirm", reconcileTimeout, func(ctx context.Context) error { return m.fleet.confirmServer(ctx, s) })
+			m.runStep(ctx, "routes", reconcileTimeout, func(ctx context.Context) error {
+				return cmp.Or(m.fleet.checkCopiesRouted(ctx, s), m.fleet.checkClaimsConfirmed(m.name))
+			})
 			if !isSettled {
 				reconciliation = schedule{}
 			}
@@ -278,7 +281,7 @@ func (m *monitor) getStatus() *authorityv1.CellStatus {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	status := proto.CloneOf(m.status)
-	for _, step := range []string{"connect", "reconcile", "confirm", "register", "slot", "global", "sequences", "statistics", "superuser"} {
+	for _, step := range []string{"connect", "reconcile", "confirm", "register", "slot", "global", "sequences", "statistics", "superuser", "routes"} {
 		status.Error = cmp.Or(status.GetError(), m.failures[step])
 	}
 	return status

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,11 +38,13 @@ const (
 	correctionEndImport correction = "end import"
 	// correctionReleaseCopy creates the cleanup job for which an ended import has waited.
 	correctionReleaseCopy correction = "release copy"
-	// correctionFenceDuplicate ends the writes on a cell that has registered the owner's key at the owner's epoch.
+	// correctionFenceDuplicate ends the writes on a cell that has registered the owner's key without a move.
 	// It records a duplicate only if the cell has a root row.
 	correctionFenceDuplicate correction = "fence duplicate"
 	// correctionSealOutdated stops an owner that was restored to a time before the tenant last left it.
 	correctionSealOutdated correction = "seal outdated"
+	// correctionAssignKey opens an owner that had fenced the key for a claim which it has since won.
+	correctionAssignKey correction = "assign key"
 	// These record a fact about the cell.
 	correctionRecordCopy correction = "record copy"
 	correctionReportLoss correction = "report loss"
@@ -65,10 +68,10 @@ func getCorrection(name string, row fence.Status, tenant authority.Tenant) corre
 	case tenant.GetCutover() != nil && tenant.GetJob().GetSource() == name:
 		// Until the activation, the attempt can be voided and the source unsealed.
 		return correctionWait
-	case isOwning(row) && epoch < tenant.GetEpoch():
-		return correctionSeal
-	case isOwning(row):
+	case isOwning(row) && tenant.IsOtherCustomerPossible(name, epoch):
 		return correctionFenceDuplicate
+	case isOwning(row):
+		return correctionSeal
 	case tenant.GetJob().GetTarget() == name:
 		return correctionNone
 	case row.State == fence.StateImporting:
@@ -89,7 +92,7 @@ func getOwnerCorrection(row fence.Status, tenant authority.Tenant) correction {
 		return correctionConfirmTimeline
 	case isCurrent && row.State == fence.StateExporting && tenant.GetJob() == nil:
 		return correctionEndExport
-	case tenant.GetCutover() != nil && tenant.GetJob().GetTarget() == tenant.GetCell() && isOwning(row) && int64(row.Epoch) < tenant.GetJob().GetEpoch():
+	case isOwning(row) && int64(row.Epoch) < tenant.FindArrival().GetEpoch()-1:
 		return correctionSealOutdated
 	case tenant.GetCutover() != nil:
 		return correctionWait
@@ -101,17 +104,20 @@ func getOwnerCorrection(row fence.Status, tenant authority.Tenant) correction {
 		return correctionActivate
 	case needsReinstatement(row, tenant):
 		return correctionReinstate
-	// After a rollback, the tenant may never have left.
-	case isOwning(row) && int64(row.Epoch) < tenant.GetEpoch()-1 && tenant.GetRolledBackAttempt() == 0:
-		return correctionSealOutdated
+	case row.State == fence.StateForeign && row.Epoch > 0 && !isCurrent && tenant.GetEpoch() == tenant.GetClaimEpoch():
+		if len(tenant.GetDuplicateCells()) > 0 {
+			return correctionWait
+		}
+		return correctionAssignKey
 	default:
 		return correctionReportLoss
 	}
 }
 
-// needsReinstatement reports whether the owner's row lacks the rollback that established the tenant's epoch.
+// needsReinstatement reports whether the owner's row lacks a rollback since the tenant's arrival. Each has added 2 to the epoch.
 func needsReinstatement(row fence.Status, tenant authority.Tenant) bool {
-	return tenant.GetRolledBackAttempt() != 0 && int64(row.Epoch) == tenant.GetEpoch()-2
+	epoch, arrivalEpoch := int64(row.Epoch), cmp.Or(tenant.FindArrival().GetEpoch(), tenant.GetEpoch()-2)
+	return tenant.GetRolledBackAttempt() != 0 && row.State != fence.StateForeign && arrivalEpoch <= epoch && epoch < tenant.GetEpoch() && (tenant.GetEpoch()-epoch)%2 == 0
 }
 
 // reconcileCell corrects the fence rows that disagree with the records. isSettled is true if there was none.
@@ -148,6 +154,17 @@ func (f *Fleet) reconcileCell(ctx context.Context, s session) (isSettled bool, e
 	}
 	const maxReportedFailures = 3
 	return len(adoptions)+len(urgent)+len(others) == len(failures), errors.Join(failures[:min(len(failures), maxReportedFailures)]...)
+}
+
+// checkCopiesRouted fails if the cell has a copy of a tenant that no cell serves.
+func (f *Fleet) checkCopiesRouted(ctx context.Context, s session) error {
+	copies, err := fence.ListStatuses(ctx, s, fence.StateSealed, fence.StateImporting)
+	copies = slices.DeleteFunc(copies, func(row fence.Status) bool { return f.store.GetTenant(row.Tenant).GetCell() != "" })
+	if err != nil || len(copies) == 0 {
+		return err
+	}
+	return fmt.Errorf("tenant %q has a copy here, and no route (%d such tenants in all): run `cellshift cell add` for its owner, "+
+		"or, if that was removed for good, `cellshift move revert --accept-lost-writes`", copies[0].Tenant, len(copies))
 }
 
 // listMissingArrivals returns a foreign row for each tenant that has moved to cell name and is not among rows, as after a restore to an earlier time.
@@ -233,7 +250,7 @@ func (f *Fleet) reconcileTenant(ctx context.Context, s session, key domain.Tenan
 		return err
 	}
 	tenant, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
-		recordCorrection(step, s.name, tenant)
+		recordCorrection(step, s.name, row, tenant)
 		if isDuplicate {
 			tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, s.name, true)
 		}
@@ -251,7 +268,7 @@ func (f *Fleet) reconcileTenant(ctx context.Context, s session, key domain.Tenan
 }
 
 // recordCorrection makes the change to the record that must precede the change to the cell.
-func recordCorrection(step correction, name string, tenant authority.Tenant) {
+func recordCorrection(step correction, name string, row fence.Status, tenant authority.Tenant) {
 	switch step {
 	case correctionConfirmTimeline:
 		// The deposed primary may hold this attempt's seal.
@@ -263,6 +280,9 @@ func recordCorrection(step correction, name string, tenant authority.Tenant) {
 			tenant.Generation++
 			// Only a mover can delete the rows that violate a foreign key. Its job replaces the correction.
 			tenant.ReleaseCopy(name)
+			if !row.HasRetainedRows {
+				tenant.PartialCells = authority.SetMembership(tenant.PartialCells, name, true)
+			}
 		}
 		if !slices.Contains(tenant.RetainedCells, name) {
 			tenant.RetainedCells = slices.Insert(tenant.RetainedCells, 0, name)
@@ -284,7 +304,9 @@ func applyCorrection(ctx context.Context, s session, step correction, row fence.
 		// That is the epoch at which it left, so no later correction unseals it.
 		return fence.ForceSeal(ctx, s.Conn, lease.Tenant, row.Epoch+1, "")
 	case correctionFenceDuplicate:
-		return fence.RevokeDuplicate(ctx, s.Conn, lease.Tenant, lease.Epoch, domain.CellName(tenant.GetCell()))
+		return fence.RevokeDuplicate(ctx, s.Conn, lease.Tenant, row.Epoch, domain.CellName(tenant.GetCell()))
+	case correctionAssignKey:
+		return fence.AssignKey(ctx, s.Conn, lease.Tenant, lease.Epoch)
 	case correctionUnseal:
 		return fence.Unseal(ctx, s.Conn, lease.Tenant, lease.Epoch, row.Attempt)
 	case correctionActivate:
@@ -297,7 +319,7 @@ func applyCorrection(ctx context.Context, s session, step correction, row fence.
 	case correctionEndImport:
 		return endImport(ctx, s, lease)
 	case correctionReportLoss:
-		return fmt.Errorf("%w: its fence row is %s at epoch %d, expected active at epoch %d", errInconsistent, row.State, row.Epoch, lease.Epoch)
+		return fmt.Errorf("%w: its fence row is %s at epoch %d, expected active at epoch %d: %s", errInconsistent, row.State, row.Epoch, lease.Epoch, lostTenantRemedy)
 	default:
 		return nil
 	}

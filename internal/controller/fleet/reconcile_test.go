@@ -17,7 +17,7 @@ func TestAbandonedImportGetsItsCleanupAfterTheTenantsOtherJob(t *testing.T) {
 	requireCorrection := func(expected correction) {
 		t.Helper()
 		require.Equal(t, expected, getCorrection("cell-3", row, tenant))
-		recordCorrection(expected, "cell-3", tenant)
+		recordCorrection(expected, "cell-3", row, tenant)
 	}
 	finishJob := func() {
 		tenant.AssignJob(tenant.Job, &authorityv1.MoverId{Name: "mover-1"}, nil)

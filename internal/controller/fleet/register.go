@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,10 @@ func (f *Fleet) claimRootRows(ctx context.Context, s session, schema *tenancy.Sc
 	if err != nil {
 		return err
 	}
+	keys, err = f.sealUnregisteredCopies(ctx, s, keys)
+	if err != nil {
+		return err
+	}
 	if err := f.clearDuplicates(ctx, s, schema, keys); err != nil {
 		return err
 	}
@@ -40,10 +45,31 @@ func (f *Fleet) claimRootRows(ctx context.Context, s session, schema *tenancy.Sc
 	if err := f.insertFenceRows(ctx, s, keys); err != nil {
 		return err
 	}
-	if err := f.confirmClaims(ctx, s.name, f.listPendingClaims(s.name)); err != nil {
+	if err := f.confirmClaims(ctx, s, schema, f.listPendingClaims(s.name)); err != nil {
 		return err
 	}
 	return f.restoreDeletedTenants(ctx, s, schema)
+}
+
+// sealUnregisteredCopies seals those of keys that the cell has owned before, and has no fence row for: it was restored
+// to a time before their registration. It returns the other keys.
+func (f *Fleet) sealUnregisteredCopies(ctx context.Context, s session, keys []domain.TenantKey) (others []domain.TenantKey, err error) {
+	for _, key := range keys {
+		tenant, isCopy := f.store.GetTenant(key), false
+		if slices.Contains(tenant.GetFormerCells(), s.name) {
+			row, err := fence.GetStatus(ctx, s, key)
+			if err != nil {
+				return nil, err
+			}
+			isCopy = row.Epoch == 0
+		}
+		if !isCopy {
+			others = append(others, key)
+		} else if err := fence.ForceSeal(ctx, s.Conn, key, domain.Epoch(tenant.GetEpoch()), domain.CellName(tenant.GetCell())); err != nil {
+			return nil, err
+		}
+	}
+	return others, nil
 }
 
 func (f *Fleet) claimKeys(ctx context.Context, name string, keys []domain.TenantKey) error {
@@ -86,8 +112,8 @@ func (f *Fleet) insertFenceRows(ctx context.Context, s session, keys []domain.Te
 		for _, key := range batch {
 			tenant := f.store.GetTenant(key)
 			// If the tenant has moved here, a missing row means that the cell has lost its data.
-			hasMovedHere := tenant.GetCell() == s.name && tenant.GetCommittedAttempt() != 0
-			if tenant.GetCell() != "" && !hasMovedHere {
+			hasMovedHere := tenant.GetCell() == s.name && tenant.HasMovedToOwner()
+			if tenant.IsKeyReserved() && !hasMovedHere {
 				rows = append(rows, newFenceRow(s.name, tenant))
 			}
 		}
@@ -193,12 +219,8 @@ func (f *Fleet) normalizeKey(ctx context.Context, s session, text string) (domai
 // CreateTenant claims a key for a cell, and returns when the cell accepts the tenant's writes.
 // It fails if another cell has a root row with that key.
 func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant authority.Tenant, err error) {
-	record, err := f.GetReadyCell(name)
-	if err != nil {
+	if err := f.CheckAcceptsTenants(name); err != nil {
 		return tenant, err
-	}
-	if record.GetDraining() {
-		return tenant, authority.NewError(authority.ErrInvalidState, "cell %s is draining and accepts no tenants", name)
 	}
 	err = f.useCell(ctx, name, func(s session) error {
 		key, err := f.normalizeKey(ctx, s, text)
@@ -228,21 +250,28 @@ func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant aut
 			return err
 		}
 		failpoint.Reach("controller/after-claim")
-		if tenant.GetCommittedAttempt() != 0 {
-			return nil
+		if err := f.store.Synchronize(ctx); err != nil {
+			return err
 		}
-		return fence.Register(ctx, s.Conn, []fence.Status{newFenceRow(name, tenant)})
+		if err := f.insertFenceRows(ctx, s, []domain.TenantKey{key}); err != nil || !tenant.GetIsClaimPending() {
+			return err
+		}
+		schema, err := f.getSchema(ctx, s)
+		if err != nil {
+			return err
+		}
+		return f.confirmClaims(ctx, s, schema, []domain.TenantKey{key})
 	})
 	if err != nil || !tenant.GetIsClaimPending() {
 		return tenant, err
 	}
-	if err := f.store.Synchronize(ctx); err != nil {
-		return tenant, err
+	switch tenant = f.store.GetTenant(tenant.Key); {
+	case tenant.GetIsClaimPending():
+		return tenant, authority.NewError(authority.ErrTryLater,
+			"the key %q is claimed, and is routed when every other cell has confirmed that it has no sign-up with it: see `cellshift cell list`, and repeat the command", tenant.Key)
+	case tenant.GetCell() != name:
+		return tenant, authority.NewError(authority.ErrInvalidState, "tenant %q already exists on cell %s", tenant.Key, tenant.GetCell())
 	}
-	if err := f.confirmClaims(ctx, name, []domain.TenantKey{tenant.Key}); err != nil {
-		return tenant, err
-	}
-	tenant = f.store.GetTenant(tenant.Key)
 	return tenant, tenant.CheckUnique()
 }
 
@@ -256,7 +285,7 @@ func (f *Fleet) CheckCells(ctx context.Context, tenant authority.Tenant, target 
 				return err
 			}
 			if name != target {
-				return f.insertFenceRows(ctx, s, []domain.TenantKey{tenant.Key})
+				return cmp.Or(f.insertFenceRows(ctx, s, []domain.TenantKey{tenant.Key}), f.CheckNotLost(ctx, tenant))
 			}
 			status, err := fence.GetStatus(ctx, s, tenant.Key)
 			if err != nil || status.State != fence.StateForeign {

@@ -139,7 +139,7 @@ func (f *Fleet) listReferences(name string) []authority.Tenant {
 	var tenants []authority.Tenant
 	for key, entry := range f.store.Tenants.List() {
 		tenant := authority.Tenant{Key: domain.TenantKey(key), Tenant: entry.Value}
-		if tenant.Cell == name || tenant.IsUsingCell(name) || slices.Contains(tenant.RetainedCells, name) || slices.Contains(tenant.DuplicateCells, name) {
+		if tenant.Cell == name || tenant.IsUsingCell(name) || slices.Contains(slices.Concat(tenant.RetainedCells, tenant.DuplicateCells, tenant.FormerCells), name) {
 			tenants = append(tenants, tenant)
 		}
 	}

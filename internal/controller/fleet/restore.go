@@ -185,7 +185,7 @@ func (r *restoration) reconcileTenant(ctx context.Context, tenant authority.Tena
 	owner := known.rows[tenant.Cell]
 	hasLeft := owner.State == fence.StateSealed && int64(owner.Attempt) > tenant.AbortedAttempt
 	if tenant.Epoch < known.epoch || hasLeft || r.backup.GetCells()[tenant.Cell] == nil {
-		tenant.Cell, tenant.Epoch = "", max(tenant.Epoch, known.epoch)
+		tenant.Cell, tenant.Epoch, tenant.Arrival = "", max(tenant.Epoch, known.epoch), nil
 	}
 	tenant.RetainedCells = slices.DeleteFunc(tenant.RetainedCells, func(name string) bool { return known.rows[name].State == "" })
 	// No lease survives, and a move that an operator may have aborted since the backup must not continue.
@@ -206,23 +206,26 @@ func (r *restoration) finishRollback(ctx context.Context, tenant authority.Tenan
 		}
 		tenant.RollBackCutover(tenant.GetCutover().GetAttempt())
 	}
-	if !needsReinstatement(known.rows[tenant.Cell], tenant) {
-		return nil
-	}
-	return r.useCell(ctx, tenant.Cell, func(s session) (err error) {
-		err = fence.Reinstate(ctx, s.Conn, tenant.Key, domain.Epoch(tenant.Epoch-2), domain.Attempt(tenant.RolledBackAttempt))
-		if err == nil {
-			known.rows[tenant.Cell], err = fence.GetStatus(ctx, s, tenant.Key)
+	for needsReinstatement(known.rows[tenant.Cell], tenant) {
+		if err := r.useCell(ctx, tenant.Cell, func(s session) (err error) {
+			err = fence.Reinstate(ctx, s.Conn, tenant.Key, known.rows[tenant.Cell].Epoch, domain.Attempt(tenant.RolledBackAttempt))
+			if err == nil {
+				known.rows[tenant.Cell], err = fence.GetStatus(ctx, s, tenant.Key)
+			}
+			return err
+		}); err != nil {
+			return err
 		}
-		return err
-	})
+	}
+	return nil
 }
 
-// rollBackIncompleteAttempt reinstates the sealed source of an attempt whose target lacks the steps that follow the drain.
+// rollBackIncompleteAttempt reinstates the sealed source of an attempt whose target lacks the drain, or the steps that follow it.
 func (r *restoration) rollBackIncompleteAttempt(ctx context.Context, tenant authority.Tenant, known *evidence, sourceName string) (isIncomplete bool, err error) {
 	source := known.rows[sourceName]
 	if err := r.useCell(ctx, string(source.Owner), func(s session) (err error) {
 		isIncomplete, err = fence.HasPendingSteps(ctx, s.Conn, tenant.Key, source.Attempt)
+		isIncomplete = isIncomplete || known.rows[s.name].Attempt < source.Attempt
 		return err
 	}); err != nil || !isIncomplete {
 		return false, err
@@ -249,7 +252,7 @@ func (r *restoration) finishCutover(ctx context.Context, tenant authority.Tenant
 		}
 		// A cleanup would have given the target another generation.
 		isUndecided := source.State == fence.StateSealed && source.Epoch == target.Epoch &&
-			source.Attempt == target.Attempt && source.Generation == target.Generation
+			source.Attempt >= target.Attempt && source.Generation == target.Generation
 		if !isUndecided && source.Epoch != target.Epoch+1 {
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cellrole"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
@@ -24,6 +25,15 @@ func GetSessionDSN(record *authorityv1.Cell) domain.DSN {
 		return domain.DSN(record.GetRoleDsn())
 	}
 	return domain.DSN(record.GetDsn())
+}
+
+// GetCellAccess returns the cell's DSN for a mover, whose every session compares the database's identity.
+func (f *Fleet) GetCellAccess(name string) *cellshiftv1.CellAccess {
+	access := &cellshiftv1.CellAccess{Name: name}
+	if record := f.store.Cells.Get(name); record != nil {
+		access.Dsn = string(pg.AddExpectedCell(GetSessionDSN(record), domain.CellName(name), record.GetIdentity()))
+	}
+	return access
 }
 
 // openNewCell opens a session on the database of a `cell add`, and calls register with it and the cell's DSNs. For a superuser's

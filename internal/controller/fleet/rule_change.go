@@ -7,7 +7,10 @@ import (
 	"slices"
 	"sync"
 
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -94,20 +97,26 @@ func checkInstalledRules(ctx context.Context, s session, schema *tenancy.Schema)
 	return nil
 }
 
-// checkTenancyBetweenCutovers repeats checkTenancy until no cutover has overlapped it. That turns a checked source into an old copy.
-func (f *Fleet) checkTenancyBetweenCutovers(ctx context.Context, config *tenancy.Config) error {
+// storeTenancy repeats the checks of config until it can store its file with no commit since their start. A commit turns a checked source into an old copy.
+func (f *Fleet) storeTenancy(ctx context.Context, config *tenancy.Config, request *cellshiftv1.ApplyTenancyRequest) error {
 	for {
-		moving := f.ListTenantsWithJob()
+		mark, err := f.store.CommitMark.Read(ctx)
+		if err := errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+			return err
+		}
 		if err := f.checkTenancy(ctx, config); err != nil {
 			return err
 		}
-		if err := f.store.Synchronize(ctx); err != nil {
+		if err := f.checkGlobalTables(ctx, config, request.GetPreferHome()); err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(moving, func(tenant authority.Tenant) bool {
-			return f.store.GetTenant(tenant.Key).GetEpoch() != tenant.GetEpoch()
-		}) {
+		failpoint.Reach("controller/before-store-tenancy")
+		_, err = f.store.Tenancy.Update(ctx, func(document *authorityv1.Document) error {
+			document.Content = request.GetFile()
 			return nil
+		}, f.store.CommitMark.NewGuard(mark.Revision))
+		if !errors.Is(err, authority.ErrSuperseded) {
+			return errors.Join(err, f.store.Synchronize(ctx))
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (s *Scheduler) checkCells(ctx context.Context, tenant authority.Tenant, tar
 	if err := tenant.CheckMovable(target); err != nil {
 		return err
 	}
-	if _, err := s.fleet.GetReadyCell(target); err != nil {
+	if err := s.fleet.CheckAcceptsTenants(target); err != nil {
 		return err
 	}
 	if err := s.fleet.CheckConnections(tenant.GetCell(), target); err != nil {

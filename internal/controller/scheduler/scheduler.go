@@ -63,7 +63,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 					s.startAdmission(ctx, tenant, &admissions)
 				}
 			}
-			s.applyTransitions(ctx, slices.Concat(s.assignJobs(running), s.endReverseJobs(running), s.dequeueMoves(running)))
+			s.applyTransitions(ctx, slices.Concat(s.assignJobs(running), s.endReverseJobs(running), s.postponeReleases(running), s.dequeueMoves(running)))
 		}
 		if !authority.Wait(ctx, changed, passInterval) {
 			return
@@ -202,6 +202,16 @@ func (s *Scheduler) endReverseJobs(running []authority.Tenant) []transition {
 	})
 	for _, tenant := range remaining[:max(0, len(remaining)-int(s.store.GetSettings().GetMaxReverseJobs()))] {
 		end(tenant, "ended by the limit of reverse jobs")
+	}
+	return transitions
+}
+
+// postponeReleases keeps an unreachable previous owner from delaying a move between two other cells.
+func (s *Scheduler) postponeReleases(running []authority.Tenant) (transitions []transition) {
+	for _, tenant := range running {
+		if job := tenant.GetJob(); tenant.IsQueuedBehindRelease() && s.fleet.IsUnreachable(job.GetTarget()) {
+			transitions = append(transitions, transition{tenant.Key, func(current authority.Tenant) { current.PostponeRelease(job.GetId()) }})
+		}
 	}
 	return transitions
 }

@@ -117,6 +117,8 @@ func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1
 		return reported.GetWaitingFor()
 	case lockWait != "":
 		return lockWait
+	case isReady && s.store.Cells.Get(move.GetTarget()).GetDraining():
+		return "`cellshift cell drain " + move.GetTarget() + " --cancel`"
 	case isReady && !tenant.IsCutoverAllowed(true):
 		return "`cellshift move cutover`"
 	case isReady && !tenant.IsCutoverAllowed(s.IsWindowOpen()):

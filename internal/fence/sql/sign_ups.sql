@@ -56,3 +56,14 @@ BEGIN
         || '    IF cellshift_key IS NOT NULL THEN INSERT INTO cellshift.pending_sign_up VALUES (cellshift_key); END IF;');
     branch := cellshift.render_guard_call($sql$TG_OP OPERATOR(pg_catalog.<>) 'DELETE'$sql$, function_name, root);
 END $$;
+
+-- Opens a key that this cell has fenced for another cell's claim, after the authority has given it to this cell at route_epoch.
+CREATE OR REPLACE FUNCTION cellshift.assign_key(tenant_key text, route_epoch bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    status cellshift.status := cellshift.lock_lease(tenant_key);
+BEGIN
+    IF status.state = 'foreign' AND status.epoch < route_epoch THEN
+        UPDATE cellshift.ownership SET state = 'active', epoch = route_epoch, owner = (SELECT cell_name FROM cellshift.installation) WHERE tenant = tenant_key;
+    END IF;
+END $$;

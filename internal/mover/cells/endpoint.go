@@ -2,6 +2,7 @@ package cells
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -29,13 +30,16 @@ type Endpoint struct {
 	// Control changes the fence's state. It is never replaced, so it cannot follow a failover.
 	Control *pgx.Conn
 	Catalog *catalog.Catalog
+	// TenancyDigest is the SHA-256 of the tenancy file to which Catalog is bound.
+	TenancyDigest []byte
 
 	loaded *loadedCatalog
 }
 
 // OpenEndpoint connects to the cell. It reuses an unchanged catalog, and its table sizes if they are younger than maxSizeAge.
 func (registry *Registry) OpenEndpoint(ctx context.Context, access *cellshiftv1.CellAccess, tenancyFile []byte, maxSizeAge time.Duration) (_ *Endpoint, err error) {
-	opened, dsn := &Endpoint{Name: domain.CellName(access.GetName())}, domain.DSN(access.GetDsn())
+	digest := sha256.Sum256(tenancyFile)
+	opened, dsn := &Endpoint{Name: domain.CellName(access.GetName()), TenancyDigest: digest[:]}, domain.DSN(access.GetDsn())
 	defer func() {
 		if err != nil {
 			opened.Close()

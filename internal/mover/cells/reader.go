@@ -1,7 +1,9 @@
 package cells
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"golang.org/x/sync/semaphore"
 
@@ -48,8 +50,9 @@ func (shared *SharedReader) Release() {
 	}
 }
 
-// GetReader returns the reader, opening a new one if there is none or it has failed.
-func (shared *SharedReader) GetReader(ctx context.Context) (_ *changelog.Reader, err error) {
+// GetReader returns the reader, opening a new one if there is none or it has failed. A new one disconnects another
+// mover's reader only if reachAuthority succeeds: a mover that is cut off from the controllers does not learn that it is superseded.
+func (shared *SharedReader) GetReader(ctx context.Context, reachAuthority func(context.Context) error) (_ *changelog.Reader, err error) {
 	if err := shared.lock.Acquire(ctx, 1); err != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -59,6 +62,11 @@ func (shared *SharedReader) GetReader(ctx context.Context) (_ *changelog.Reader,
 		shared.reader = nil
 	}
 	if shared.reader == nil {
+		if authorityErr := reachAuthority(ctx); authorityErr != nil {
+			if isActive, err := changelog.IsSlotActive(ctx, shared.DSN); err != nil || isActive {
+				return nil, cmp.Or(err, fmt.Errorf("the replication slot has another reader, and the controllers do not answer: %w", authorityErr))
+			}
+		}
 		shared.reader, err = changelog.OpenReader(ctx, shared.DSN)
 	}
 	return shared.reader, err

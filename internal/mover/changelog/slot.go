@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -155,6 +156,21 @@ func (reader *Reader) requestRestartPoints(ctx context.Context) error {
 			return err
 		})
 	})
+}
+
+// IsSlotActive reports whether the cell's slot has a reader.
+func IsSlotActive(ctx context.Context, dsn domain.DSN) (isActive bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	conn, err := pg.Connect(ctx, dsn)
+	if err != nil {
+		return false, err
+	}
+	defer pg.Close(conn)
+	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_replication_slots WHERE active AND slot_name = `+slotNameSQL+`)`).Scan(&isActive); err != nil {
+		return false, fmt.Errorf("read replication slot: %w", err)
+	}
+	return isActive, nil
 }
 
 // takeOverSlot disconnects the previous reader, which may be paused, and returns the slot's name.

@@ -39,6 +39,8 @@ type Cutover struct {
 	Lease                  fence.Lease
 	Source, Target         *pgx.Conn
 	SourceName, TargetName domain.CellName
+	// TenancyDigest is that of DecideCutoverRequest.
+	TenancyDigest []byte
 	// ExportsAfterwards activates the tenant as exporting, for reverse replication.
 	ExportsAfterwards bool
 	Limits            Limits
@@ -138,7 +140,9 @@ func (cutover *Cutover) prepareAttempt(ctx context.Context) error {
 func (cutover *Cutover) decideAttempt(ctx context.Context, commit bool) (isCommitted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, decisionTimeout)
 	defer cancel()
-	response, err := cutover.Authority.DecideCutover(ctx, &cellshiftv1.DecideCutoverRequest{Lease: cutover.JobLease, Attempt: int64(cutover.attempt), Commit: commit})
+	response, err := cutover.Authority.DecideCutover(ctx, &cellshiftv1.DecideCutoverRequest{
+		Lease: cutover.JobLease, Attempt: int64(cutover.attempt), Commit: commit, TenancyDigest: cutover.TenancyDigest,
+	})
 	return response.GetCommitted(), err
 }
 

@@ -148,7 +148,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 	defer run.backlog.RequestLowLatency()()
 	run.Status.SetWaitingFor("")
 	attempt := &cutover.Cutover{
-		Authority: run.Authority, JobLease: run.JobLease, Lease: run.Lease,
+		Authority: run.Authority, JobLease: run.JobLease, Lease: run.Lease, TenancyDigest: run.target.TenancyDigest,
 		Source: run.source.Control, Target: run.target.Control, SourceName: run.source.Name, TargetName: run.target.Name,
 		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), Limits: run.schedule.limits, LockTimeout: lockTimeout,
 		FreezeDelay: run.schedule.getFreezeDelay(lockTimeout), Drain: loop.drainChanges, Progress: run.GetProgress(),

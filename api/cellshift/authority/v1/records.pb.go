@@ -262,7 +262,7 @@ type Tenant struct {
 	// The latest attempt of the current epoch that is known to be aborted.
 	AbortedAttempt int64    `protobuf:"varint,6,opt,name=aborted_attempt,json=abortedAttempt,proto3" json:"aborted_attempt,omitempty"`
 	DuplicateCells []string `protobuf:"bytes,7,rep,name=duplicate_cells,json=duplicateCells,proto3" json:"duplicate_cells,omitempty"`
-	// Cells that hold a fenced copy. The last one is the previous owner.
+	// Cells that hold a fenced copy.
 	RetainedCells []string `protobuf:"bytes,8,rep,name=retained_cells,json=retainedCells,proto3" json:"retained_cells,omitempty"`
 	// The latest move.
 	Move *v1.Move `protobuf:"bytes,9,opt,name=move,proto3" json:"move,omitempty"`
@@ -283,9 +283,23 @@ type Tenant struct {
 	// Retained cells whose import has ended without a cleanup job, so their copy can violate foreign keys.
 	AbandonedCells []string `protobuf:"bytes,46,rep,name=abandoned_cells,json=abandonedCells,proto3" json:"abandoned_cells,omitempty"`
 	// The tenant has no route. Its key stays reserved for cell, where a new root row revives it.
-	IsDeleted     bool `protobuf:"varint,50,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDeleted bool `protobuf:"varint,50,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// It can be outdated: read it with Tenant.FindArrival.
+	Arrival *Arrival `protobuf:"bytes,60,opt,name=arrival,proto3" json:"arrival,omitempty"`
+	// The registered cells that have owned the tenant before.
+	FormerCells []string `protobuf:"bytes,61,rep,name=former_cells,json=formerCells,proto3" json:"former_cells,omitempty"`
+	// The epoch at which the key was last given to a cell without a move. An earlier owner's rows can be another customer's.
+	ClaimEpoch int64 `protobuf:"varint,62,opt,name=claim_epoch,json=claimEpoch,proto3" json:"claim_epoch,omitempty"`
+	// The owner was removed and its fence uninstalled, so a new cell does not reserve the key.
+	IsReleased bool `protobuf:"varint,63,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
+	// Retained cells whose copy has never been served.
+	PartialCells []string `protobuf:"bytes,64,rep,name=partial_cells,json=partialCells,proto3" json:"partial_cells,omitempty"`
+	// The end of the latest move's reverse duration, if a copy audit has replaced Move.reverse.
+	RetentionEndTime *timestamppb.Timestamp `protobuf:"bytes,65,opt,name=retention_end_time,json=retentionEndTime,proto3" json:"retention_end_time,omitempty"`
+	// Digests of the latest operator requests that were applied, oldest first.
+	AppliedRequestIds []string `protobuf:"bytes,66,rep,name=applied_request_ids,json=appliedRequestIds,proto3" json:"applied_request_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -451,6 +465,162 @@ func (x *Tenant) GetIsDeleted() bool {
 	return false
 }
 
+func (x *Tenant) GetArrival() *Arrival {
+	if x != nil {
+		return x.Arrival
+	}
+	return nil
+}
+
+func (x *Tenant) GetFormerCells() []string {
+	if x != nil {
+		return x.FormerCells
+	}
+	return nil
+}
+
+func (x *Tenant) GetClaimEpoch() int64 {
+	if x != nil {
+		return x.ClaimEpoch
+	}
+	return 0
+}
+
+func (x *Tenant) GetIsReleased() bool {
+	if x != nil {
+		return x.IsReleased
+	}
+	return false
+}
+
+func (x *Tenant) GetPartialCells() []string {
+	if x != nil {
+		return x.PartialCells
+	}
+	return nil
+}
+
+func (x *Tenant) GetRetentionEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RetentionEndTime
+	}
+	return nil
+}
+
+func (x *Tenant) GetAppliedRequestIds() []string {
+	if x != nil {
+		return x.AppliedRequestIds
+	}
+	return nil
+}
+
+// Arrival is the last change of owner that was not rolled back.
+type Arrival struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch int64                  `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Empty if there is none, or if it is unknown.
+	PreviousCell  string `protobuf:"bytes,3,opt,name=previous_cell,json=previousCell,proto3" json:"previous_cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrival) Reset() {
+	*x = Arrival{}
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrival) ProtoMessage() {}
+
+func (x *Arrival) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
+func (*Arrival) Descriptor() ([]byte, []int) {
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Arrival) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *Arrival) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Arrival) GetPreviousCell() string {
+	if x != nil {
+		return x.PreviousCell
+	}
+	return ""
+}
+
+// CommitMark is rewritten with each commit of a cutover. Only its revision is read.
+type CommitMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitMark) Reset() {
+	*x = CommitMark{}
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitMark) ProtoMessage() {}
+
+func (x *CommitMark) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitMark.ProtoReflect.Descriptor instead.
+func (*CommitMark) Descriptor() ([]byte, []int) {
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CommitMark) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 // MoverId names one run of a mover.
 type MoverId struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -462,7 +632,7 @@ type MoverId struct {
 
 func (x *MoverId) Reset() {
 	*x = MoverId{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[2]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +644,7 @@ func (x *MoverId) String() string {
 func (*MoverId) ProtoMessage() {}
 
 func (x *MoverId) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[2]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +657,7 @@ func (x *MoverId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoverId.ProtoReflect.Descriptor instead.
 func (*MoverId) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MoverId) GetName() string {
@@ -538,7 +708,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[3]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +720,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[3]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +733,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Job) GetId() string {
@@ -708,7 +878,7 @@ type Cutover struct {
 
 func (x *Cutover) Reset() {
 	*x = Cutover{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[4]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +890,7 @@ func (x *Cutover) String() string {
 func (*Cutover) ProtoMessage() {}
 
 func (x *Cutover) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[4]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +903,7 @@ func (x *Cutover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cutover.ProtoReflect.Descriptor instead.
 func (*Cutover) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Cutover) GetAttempt() int64 {
@@ -790,7 +960,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[5]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +972,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[5]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +985,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cell) GetDsn() string {
@@ -884,7 +1054,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[6]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1066,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[6]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1079,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Document) GetContent() []byte {
@@ -932,7 +1102,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[7]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1114,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[7]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1127,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Migration) GetId() string {
@@ -994,7 +1164,7 @@ type Mover struct {
 
 func (x *Mover) Reset() {
 	*x = Mover{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[8]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1176,7 @@ func (x *Mover) String() string {
 func (*Mover) ProtoMessage() {}
 
 func (x *Mover) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[8]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1189,7 @@ func (x *Mover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mover.ProtoReflect.Descriptor instead.
 func (*Mover) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mover) GetId() *MoverId {
@@ -1055,7 +1225,7 @@ type Router struct {
 
 func (x *Router) Reset() {
 	*x = Router{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1237,7 @@ func (x *Router) String() string {
 func (*Router) ProtoMessage() {}
 
 func (x *Router) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[9]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1250,7 @@ func (x *Router) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Router.ProtoReflect.Descriptor instead.
 func (*Router) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Router) GetRegistered() bool {
@@ -1108,7 +1278,7 @@ type CellShares struct {
 
 func (x *CellShares) Reset() {
 	*x = CellShares{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1290,7 @@ func (x *CellShares) String() string {
 func (*CellShares) ProtoMessage() {}
 
 func (x *CellShares) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[10]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1303,7 @@ func (x *CellShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellShares.ProtoReflect.Descriptor instead.
 func (*CellShares) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CellShares) GetRouters() map[string]*RouterShare {
@@ -1154,7 +1324,7 @@ type RouterShare struct {
 
 func (x *RouterShare) Reset() {
 	*x = RouterShare{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1336,7 @@ func (x *RouterShare) String() string {
 func (*RouterShare) ProtoMessage() {}
 
 func (x *RouterShare) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[11]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1349,7 @@ func (x *RouterShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterShare.ProtoReflect.Descriptor instead.
 func (*RouterShare) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RouterShare) GetReservedCount() int32 {
@@ -1206,7 +1376,7 @@ type LatencyReport struct {
 
 func (x *LatencyReport) Reset() {
 	*x = LatencyReport{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1388,7 @@ func (x *LatencyReport) String() string {
 func (*LatencyReport) ProtoMessage() {}
 
 func (x *LatencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[12]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1401,7 @@ func (x *LatencyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyReport.ProtoReflect.Descriptor instead.
 func (*LatencyReport) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LatencyReport) GetCells() []*v1.CellLatency {
@@ -1250,7 +1420,7 @@ type MoverDrain struct {
 
 func (x *MoverDrain) Reset() {
 	*x = MoverDrain{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1432,7 @@ func (x *MoverDrain) String() string {
 func (*MoverDrain) ProtoMessage() {}
 
 func (x *MoverDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[13]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1445,7 @@ func (x *MoverDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoverDrain.ProtoReflect.Descriptor instead.
 func (*MoverDrain) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoverDrain) GetDraining() bool {
@@ -1294,7 +1464,7 @@ type TableProgressList struct {
 
 func (x *TableProgressList) Reset() {
 	*x = TableProgressList{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1476,7 @@ func (x *TableProgressList) String() string {
 func (*TableProgressList) ProtoMessage() {}
 
 func (x *TableProgressList) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[14]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1489,7 @@ func (x *TableProgressList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableProgressList.ProtoReflect.Descriptor instead.
 func (*TableProgressList) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TableProgressList) GetTables() []*v1.TableProgress {
@@ -1348,7 +1518,7 @@ type PlanJob struct {
 
 func (x *PlanJob) Reset() {
 	*x = PlanJob{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1530,7 @@ func (x *PlanJob) String() string {
 func (*PlanJob) ProtoMessage() {}
 
 func (x *PlanJob) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1543,7 @@ func (x *PlanJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanJob.ProtoReflect.Descriptor instead.
 func (*PlanJob) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PlanJob) GetTenant() string {
@@ -1457,7 +1627,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1639,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1652,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Coordinator) GetIncarnation() string {
@@ -1523,7 +1693,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1705,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1718,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CellStatus) GetReachable() bool {
@@ -1647,7 +1817,7 @@ type UnguardedWrite struct {
 
 func (x *UnguardedWrite) Reset() {
 	*x = UnguardedWrite{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1829,7 @@ func (x *UnguardedWrite) String() string {
 func (*UnguardedWrite) ProtoMessage() {}
 
 func (x *UnguardedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1842,7 @@ func (x *UnguardedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnguardedWrite.ProtoReflect.Descriptor instead.
 func (*UnguardedWrite) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UnguardedWrite) GetIsRefused() bool {
@@ -1705,7 +1875,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1887,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1900,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FleetStatus) GetCells() map[string]*CellStatus {
@@ -1742,22 +1912,24 @@ func (x *FleetStatus) GetCells() map[string]*CellStatus {
 
 // PhaseEvent is a change of phase that the webhook has not received yet.
 type PhaseEvent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Move          string                 `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
-	Tenant        string                 `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Source        string                 `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
-	Target        string                 `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
-	Phase         v1.Phase               `protobuf:"varint,6,opt,name=phase,proto3,enum=cellshift.v1.Phase" json:"phase,omitempty"`
-	Error         string                 `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=time,proto3" json:"time,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Move   string                 `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
+	Tenant string                 `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Source string                 `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	Target string                 `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
+	Phase  v1.Phase               `protobuf:"varint,6,opt,name=phase,proto3,enum=cellshift.v1.Phase" json:"phase,omitempty"`
+	Error  string                 `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	Time   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=time,proto3" json:"time,omitempty"`
+	// Orders the events of one transaction.
+	Index         int64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PhaseEvent) Reset() {
 	*x = PhaseEvent{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1941,7 @@ func (x *PhaseEvent) String() string {
 func (*PhaseEvent) ProtoMessage() {}
 
 func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1954,7 @@ func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseEvent.ProtoReflect.Descriptor instead.
 func (*PhaseEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PhaseEvent) GetId() string {
@@ -1841,6 +2013,13 @@ func (x *PhaseEvent) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *PhaseEvent) GetIndex() int64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Watermark is a counter that a member has also written to its own disk.
 type Watermark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1851,7 +2030,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[21]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2042,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[21]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2055,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Watermark) GetCounter() int64 {
@@ -1902,7 +2081,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[22]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2093,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[22]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2106,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Backup) GetFormatVersion() int32 {
@@ -1993,7 +2172,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"$cellshift/authority/v1/records.proto\x12\x16cellshift.authority.v1\x1a\x1bcellshift/v1/operator.proto\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"A\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x05R\rformatVersion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xfb\x05\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xba\b\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x1e\n" +
@@ -2018,7 +2197,23 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x10is_claim_pending\x18- \x01(\bR\x0eisClaimPending\x12'\n" +
 	"\x0fabandoned_cells\x18. \x03(\tR\x0eabandonedCells\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x182 \x01(\bR\tisDeleted\"?\n" +
+	"is_deleted\x182 \x01(\bR\tisDeleted\x129\n" +
+	"\aarrival\x18< \x01(\v2\x1f.cellshift.authority.v1.ArrivalR\aarrival\x12!\n" +
+	"\fformer_cells\x18= \x03(\tR\vformerCells\x12\x1f\n" +
+	"\vclaim_epoch\x18> \x01(\x03R\n" +
+	"claimEpoch\x12\x1f\n" +
+	"\vis_released\x18? \x01(\bR\n" +
+	"isReleased\x12#\n" +
+	"\rpartial_cells\x18@ \x03(\tR\fpartialCells\x12H\n" +
+	"\x12retention_end_time\x18A \x01(\v2\x1a.google.protobuf.TimestampR\x10retentionEndTime\x12.\n" +
+	"\x13applied_request_ids\x18B \x03(\tR\x11appliedRequestIds\"X\n" +
+	"\aArrival\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12#\n" +
+	"\rprevious_cell\x18\x03 \x01(\tR\fpreviousCell\"$\n" +
+	"\n" +
+	"CommitMark\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xc4\x05\n" +
@@ -2141,7 +2336,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"CellsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x128\n" +
-	"\x05value\x18\x02 \x01(\v2\".cellshift.authority.v1.CellStatusR\x05value:\x028\x01\"\xe9\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\".cellshift.authority.v1.CellStatusR\x05value:\x028\x01\"\xff\x01\n" +
 	"\n" +
 	"PhaseEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -2151,7 +2346,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x06target\x18\x05 \x01(\tR\x06target\x12)\n" +
 	"\x05phase\x18\x06 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12\x14\n" +
 	"\x05error\x18\a \x01(\tR\x05error\x12.\n" +
-	"\x04time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"%\n" +
+	"\x04time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
+	"\x05index\x18\t \x01(\x03R\x05index\"%\n" +
 	"\tWatermark\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x03R\acounter\"\xef\x06\n" +
 	"\x06Backup\x12%\n" +
@@ -2207,110 +2403,114 @@ func file_cellshift_authority_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_authority_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(JobKind)(0),                   // 0: cellshift.authority.v1.JobKind
 	(Decision)(0),                  // 1: cellshift.authority.v1.Decision
 	(CellState)(0),                 // 2: cellshift.authority.v1.CellState
 	(*Identity)(nil),               // 3: cellshift.authority.v1.Identity
 	(*Tenant)(nil),                 // 4: cellshift.authority.v1.Tenant
-	(*MoverId)(nil),                // 5: cellshift.authority.v1.MoverId
-	(*Job)(nil),                    // 6: cellshift.authority.v1.Job
-	(*Cutover)(nil),                // 7: cellshift.authority.v1.Cutover
-	(*Cell)(nil),                   // 8: cellshift.authority.v1.Cell
-	(*Document)(nil),               // 9: cellshift.authority.v1.Document
-	(*Migration)(nil),              // 10: cellshift.authority.v1.Migration
-	(*Mover)(nil),                  // 11: cellshift.authority.v1.Mover
-	(*Router)(nil),                 // 12: cellshift.authority.v1.Router
-	(*CellShares)(nil),             // 13: cellshift.authority.v1.CellShares
-	(*RouterShare)(nil),            // 14: cellshift.authority.v1.RouterShare
-	(*LatencyReport)(nil),          // 15: cellshift.authority.v1.LatencyReport
-	(*MoverDrain)(nil),             // 16: cellshift.authority.v1.MoverDrain
-	(*TableProgressList)(nil),      // 17: cellshift.authority.v1.TableProgressList
-	(*PlanJob)(nil),                // 18: cellshift.authority.v1.PlanJob
-	(*Coordinator)(nil),            // 19: cellshift.authority.v1.Coordinator
-	(*CellStatus)(nil),             // 20: cellshift.authority.v1.CellStatus
-	(*UnguardedWrite)(nil),         // 21: cellshift.authority.v1.UnguardedWrite
-	(*FleetStatus)(nil),            // 22: cellshift.authority.v1.FleetStatus
-	(*PhaseEvent)(nil),             // 23: cellshift.authority.v1.PhaseEvent
-	(*Watermark)(nil),              // 24: cellshift.authority.v1.Watermark
-	(*Backup)(nil),                 // 25: cellshift.authority.v1.Backup
-	nil,                            // 26: cellshift.authority.v1.CellShares.RoutersEntry
-	nil,                            // 27: cellshift.authority.v1.CellStatus.UnguardedWritesEntry
-	nil,                            // 28: cellshift.authority.v1.FleetStatus.CellsEntry
-	nil,                            // 29: cellshift.authority.v1.Backup.TenantsEntry
-	nil,                            // 30: cellshift.authority.v1.Backup.CellsEntry
-	nil,                            // 31: cellshift.authority.v1.Backup.AuditEventsEntry
-	nil,                            // 32: cellshift.authority.v1.Backup.EarlierMovesEntry
-	(*v1.Move)(nil),                // 33: cellshift.v1.Move
-	(*v1.CopyAudit)(nil),           // 34: cellshift.v1.CopyAudit
-	(v1.Phase)(0),                  // 35: cellshift.v1.Phase
-	(*v1.LongTransactionHold)(nil), // 36: cellshift.v1.LongTransactionHold
-	(*v1.CacheWarming)(nil),        // 37: cellshift.v1.CacheWarming
-	(*durationpb.Duration)(nil),    // 38: google.protobuf.Duration
-	(*v1.CellAddress)(nil),         // 39: cellshift.v1.CellAddress
-	(*timestamppb.Timestamp)(nil),  // 40: google.protobuf.Timestamp
-	(*v1.Progress)(nil),            // 41: cellshift.v1.Progress
-	(*v1.LoginResult)(nil),         // 42: cellshift.v1.LoginResult
-	(*v1.CellLatency)(nil),         // 43: cellshift.v1.CellLatency
-	(*v1.TableProgress)(nil),       // 44: cellshift.v1.TableProgress
-	(v1.CollisionPolicy)(0),        // 45: cellshift.v1.CollisionPolicy
-	(*v1.Plan)(nil),                // 46: cellshift.v1.Plan
-	(*v1.CellConnections)(nil),     // 47: cellshift.v1.CellConnections
-	(*v1.GlobalTablesStatus)(nil),  // 48: cellshift.v1.GlobalTablesStatus
-	(*v1.Settings)(nil),            // 49: cellshift.v1.Settings
-	(*v1.AuditEvent)(nil),          // 50: cellshift.v1.AuditEvent
+	(*Arrival)(nil),                // 5: cellshift.authority.v1.Arrival
+	(*CommitMark)(nil),             // 6: cellshift.authority.v1.CommitMark
+	(*MoverId)(nil),                // 7: cellshift.authority.v1.MoverId
+	(*Job)(nil),                    // 8: cellshift.authority.v1.Job
+	(*Cutover)(nil),                // 9: cellshift.authority.v1.Cutover
+	(*Cell)(nil),                   // 10: cellshift.authority.v1.Cell
+	(*Document)(nil),               // 11: cellshift.authority.v1.Document
+	(*Migration)(nil),              // 12: cellshift.authority.v1.Migration
+	(*Mover)(nil),                  // 13: cellshift.authority.v1.Mover
+	(*Router)(nil),                 // 14: cellshift.authority.v1.Router
+	(*CellShares)(nil),             // 15: cellshift.authority.v1.CellShares
+	(*RouterShare)(nil),            // 16: cellshift.authority.v1.RouterShare
+	(*LatencyReport)(nil),          // 17: cellshift.authority.v1.LatencyReport
+	(*MoverDrain)(nil),             // 18: cellshift.authority.v1.MoverDrain
+	(*TableProgressList)(nil),      // 19: cellshift.authority.v1.TableProgressList
+	(*PlanJob)(nil),                // 20: cellshift.authority.v1.PlanJob
+	(*Coordinator)(nil),            // 21: cellshift.authority.v1.Coordinator
+	(*CellStatus)(nil),             // 22: cellshift.authority.v1.CellStatus
+	(*UnguardedWrite)(nil),         // 23: cellshift.authority.v1.UnguardedWrite
+	(*FleetStatus)(nil),            // 24: cellshift.authority.v1.FleetStatus
+	(*PhaseEvent)(nil),             // 25: cellshift.authority.v1.PhaseEvent
+	(*Watermark)(nil),              // 26: cellshift.authority.v1.Watermark
+	(*Backup)(nil),                 // 27: cellshift.authority.v1.Backup
+	nil,                            // 28: cellshift.authority.v1.CellShares.RoutersEntry
+	nil,                            // 29: cellshift.authority.v1.CellStatus.UnguardedWritesEntry
+	nil,                            // 30: cellshift.authority.v1.FleetStatus.CellsEntry
+	nil,                            // 31: cellshift.authority.v1.Backup.TenantsEntry
+	nil,                            // 32: cellshift.authority.v1.Backup.CellsEntry
+	nil,                            // 33: cellshift.authority.v1.Backup.AuditEventsEntry
+	nil,                            // 34: cellshift.authority.v1.Backup.EarlierMovesEntry
+	(*v1.Move)(nil),                // 35: cellshift.v1.Move
+	(*v1.CopyAudit)(nil),           // 36: cellshift.v1.CopyAudit
+	(*timestamppb.Timestamp)(nil),  // 37: google.protobuf.Timestamp
+	(v1.Phase)(0),                  // 38: cellshift.v1.Phase
+	(*v1.LongTransactionHold)(nil), // 39: cellshift.v1.LongTransactionHold
+	(*v1.CacheWarming)(nil),        // 40: cellshift.v1.CacheWarming
+	(*durationpb.Duration)(nil),    // 41: google.protobuf.Duration
+	(*v1.CellAddress)(nil),         // 42: cellshift.v1.CellAddress
+	(*v1.Progress)(nil),            // 43: cellshift.v1.Progress
+	(*v1.LoginResult)(nil),         // 44: cellshift.v1.LoginResult
+	(*v1.CellLatency)(nil),         // 45: cellshift.v1.CellLatency
+	(*v1.TableProgress)(nil),       // 46: cellshift.v1.TableProgress
+	(v1.CollisionPolicy)(0),        // 47: cellshift.v1.CollisionPolicy
+	(*v1.Plan)(nil),                // 48: cellshift.v1.Plan
+	(*v1.CellConnections)(nil),     // 49: cellshift.v1.CellConnections
+	(*v1.GlobalTablesStatus)(nil),  // 50: cellshift.v1.GlobalTablesStatus
+	(*v1.Settings)(nil),            // 51: cellshift.v1.Settings
+	(*v1.AuditEvent)(nil),          // 52: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
-	33, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
-	6,  // 1: cellshift.authority.v1.Tenant.job:type_name -> cellshift.authority.v1.Job
-	7,  // 2: cellshift.authority.v1.Tenant.cutover:type_name -> cellshift.authority.v1.Cutover
-	34, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
-	0,  // 4: cellshift.authority.v1.Job.kind:type_name -> cellshift.authority.v1.JobKind
-	5,  // 5: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
-	35, // 6: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
-	36, // 7: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
-	37, // 8: cellshift.authority.v1.Job.cache_warming:type_name -> cellshift.v1.CacheWarming
-	1,  // 9: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
-	38, // 10: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
-	39, // 11: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	2,  // 12: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
-	40, // 13: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
-	5,  // 14: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
-	41, // 15: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
-	42, // 16: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
-	26, // 17: cellshift.authority.v1.CellShares.routers:type_name -> cellshift.authority.v1.CellShares.RoutersEntry
-	43, // 18: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
-	44, // 19: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
-	45, // 20: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	5,  // 21: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
-	46, // 22: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
-	47, // 23: cellshift.authority.v1.CellStatus.connections:type_name -> cellshift.v1.CellConnections
-	27, // 24: cellshift.authority.v1.CellStatus.unguarded_writes:type_name -> cellshift.authority.v1.CellStatus.UnguardedWritesEntry
-	48, // 25: cellshift.authority.v1.CellStatus.global_tables:type_name -> cellshift.v1.GlobalTablesStatus
-	40, // 26: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
-	28, // 27: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	35, // 28: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	40, // 29: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	29, // 30: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	30, // 31: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	9,  // 32: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	9,  // 33: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	49, // 34: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	31, // 35: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	32, // 36: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	14, // 37: cellshift.authority.v1.CellShares.RoutersEntry.value:type_name -> cellshift.authority.v1.RouterShare
-	21, // 38: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
-	20, // 39: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 40: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	8,  // 41: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	50, // 42: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	33, // 43: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	35, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
+	8,  // 1: cellshift.authority.v1.Tenant.job:type_name -> cellshift.authority.v1.Job
+	9,  // 2: cellshift.authority.v1.Tenant.cutover:type_name -> cellshift.authority.v1.Cutover
+	36, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
+	5,  // 4: cellshift.authority.v1.Tenant.arrival:type_name -> cellshift.authority.v1.Arrival
+	37, // 5: cellshift.authority.v1.Tenant.retention_end_time:type_name -> google.protobuf.Timestamp
+	0,  // 6: cellshift.authority.v1.Job.kind:type_name -> cellshift.authority.v1.JobKind
+	7,  // 7: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
+	38, // 8: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
+	39, // 9: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
+	40, // 10: cellshift.authority.v1.Job.cache_warming:type_name -> cellshift.v1.CacheWarming
+	1,  // 11: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
+	41, // 12: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
+	42, // 13: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	2,  // 14: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
+	37, // 15: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
+	7,  // 16: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
+	43, // 17: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
+	44, // 18: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
+	28, // 19: cellshift.authority.v1.CellShares.routers:type_name -> cellshift.authority.v1.CellShares.RoutersEntry
+	45, // 20: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
+	46, // 21: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
+	47, // 22: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	7,  // 23: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
+	48, // 24: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
+	49, // 25: cellshift.authority.v1.CellStatus.connections:type_name -> cellshift.v1.CellConnections
+	29, // 26: cellshift.authority.v1.CellStatus.unguarded_writes:type_name -> cellshift.authority.v1.CellStatus.UnguardedWritesEntry
+	50, // 27: cellshift.authority.v1.CellStatus.global_tables:type_name -> cellshift.v1.GlobalTablesStatus
+	37, // 28: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
+	30, // 29: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	38, // 30: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	37, // 31: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	31, // 32: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	32, // 33: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	11, // 34: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	11, // 35: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	51, // 36: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	33, // 37: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	34, // 38: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	16, // 39: cellshift.authority.v1.CellShares.RoutersEntry.value:type_name -> cellshift.authority.v1.RouterShare
+	23, // 40: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
+	22, // 41: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 42: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	10, // 43: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	52, // 44: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	35, // 45: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }
@@ -2324,7 +2524,7 @@ func file_cellshift_authority_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_authority_v1_records_proto_rawDesc), len(file_cellshift_authority_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

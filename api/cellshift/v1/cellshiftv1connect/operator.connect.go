@@ -115,6 +115,9 @@ const (
 	// OperatorServiceRevertMoveProcedure is the fully-qualified name of the OperatorService's
 	// RevertMove RPC.
 	OperatorServiceRevertMoveProcedure = "/cellshift.v1.OperatorService/RevertMove"
+	// OperatorServicePromoteOldCopyProcedure is the fully-qualified name of the OperatorService's
+	// PromoteOldCopy RPC.
+	OperatorServicePromoteOldCopyProcedure = "/cellshift.v1.OperatorService/PromoteOldCopy"
 	// OperatorServicePurgeMoveProcedure is the fully-qualified name of the OperatorService's PurgeMove
 	// RPC.
 	OperatorServicePurgeMoveProcedure = "/cellshift.v1.OperatorService/PurgeMove"
@@ -214,6 +217,9 @@ type OperatorServiceClient interface {
 	CutoverMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// RevertMove starts a move to the previous owner, which reuses the reverse job. It has finished at MOVED.
 	RevertMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
+	// PromoteOldCopy makes the previous owner's copy the owner, without the writes that it lacks. It fails
+	// unless the owner has lost the tenant in a restore, or was removed.
+	PromoteOldCopy(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// PurgeMove deletes every retained copy of the tenant, after waiting for a running copy audit. It has
 	// finished at DONE; on a failure, also of the audit, the phase leaves PURGING and the error is set.
 	PurgeMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
@@ -420,6 +426,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("RevertMove")),
 			connect.WithClientOptions(opts...),
 		),
+		promoteOldCopy: connect.NewClient[v1.MoveRequest, v1.MoveResponse](
+			httpClient,
+			baseURL+OperatorServicePromoteOldCopyProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("PromoteOldCopy")),
+			connect.WithClientOptions(opts...),
+		),
 		purgeMove: connect.NewClient[v1.MoveRequest, v1.MoveResponse](
 			httpClient,
 			baseURL+OperatorServicePurgeMoveProcedure,
@@ -543,6 +555,7 @@ type operatorServiceClient struct {
 	abortMove            *connect.Client[v1.MoveRequest, v1.MoveResponse]
 	cutoverMove          *connect.Client[v1.MoveRequest, v1.MoveResponse]
 	revertMove           *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	promoteOldCopy       *connect.Client[v1.MoveRequest, v1.MoveResponse]
 	purgeMove            *connect.Client[v1.MoveRequest, v1.MoveResponse]
 	restartCopyAudit     *connect.Client[v1.MoveRequest, v1.MoveResponse]
 	waiveCopyAudits      *connect.Client[v1.MoveRequest, v1.MoveResponse]
@@ -808,6 +821,15 @@ func (c *operatorServiceClient) RevertMove(ctx context.Context, req *v1.MoveRequ
 	return nil, err
 }
 
+// PromoteOldCopy calls cellshift.v1.OperatorService.PromoteOldCopy.
+func (c *operatorServiceClient) PromoteOldCopy(ctx context.Context, req *v1.MoveRequest) (*v1.MoveResponse, error) {
+	response, err := c.promoteOldCopy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PurgeMove calls cellshift.v1.OperatorService.PurgeMove.
 func (c *operatorServiceClient) PurgeMove(ctx context.Context, req *v1.MoveRequest) (*v1.MoveResponse, error) {
 	response, err := c.purgeMove.CallUnary(ctx, connect.NewRequest(req))
@@ -993,6 +1015,9 @@ type OperatorServiceHandler interface {
 	CutoverMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// RevertMove starts a move to the previous owner, which reuses the reverse job. It has finished at MOVED.
 	RevertMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
+	// PromoteOldCopy makes the previous owner's copy the owner, without the writes that it lacks. It fails
+	// unless the owner has lost the tenant in a restore, or was removed.
+	PromoteOldCopy(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// PurgeMove deletes every retained copy of the tenant, after waiting for a running copy audit. It has
 	// finished at DONE; on a failure, also of the audit, the phase leaves PURGING and the error is set.
 	PurgeMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
@@ -1195,6 +1220,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("RevertMove")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServicePromoteOldCopyHandler := connect.NewUnaryHandlerSimple(
+		OperatorServicePromoteOldCopyProcedure,
+		svc.PromoteOldCopy,
+		connect.WithSchema(operatorServiceMethods.ByName("PromoteOldCopy")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServicePurgeMoveHandler := connect.NewUnaryHandlerSimple(
 		OperatorServicePurgeMoveProcedure,
 		svc.PurgeMove,
@@ -1343,6 +1374,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceCutoverMoveHandler.ServeHTTP(w, r)
 		case OperatorServiceRevertMoveProcedure:
 			operatorServiceRevertMoveHandler.ServeHTTP(w, r)
+		case OperatorServicePromoteOldCopyProcedure:
+			operatorServicePromoteOldCopyHandler.ServeHTTP(w, r)
 		case OperatorServicePurgeMoveProcedure:
 			operatorServicePurgeMoveHandler.ServeHTTP(w, r)
 		case OperatorServiceRestartCopyAuditProcedure:
@@ -1492,6 +1525,10 @@ func (UnimplementedOperatorServiceHandler) CutoverMove(context.Context, *v1.Move
 
 func (UnimplementedOperatorServiceHandler) RevertMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.RevertMove is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) PromoteOldCopy(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.PromoteOldCopy is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) PurgeMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error) {

@@ -51,8 +51,7 @@ async function confirmAction(action, move) {
 export async function runAction(method, move, onLostResponse) {
   const action = actions[method];
   if (action.describeEffect && !(await confirmAction(action, move))) return;
-  // The API acts on a tenant's latest move, which can change while the dialog is open.
-  const { move: latest } = await callOperator("GetMove", { tenant: move.tenant });
-  if (latest.id !== move.id) throw new Error("a newer move of this tenant has started");
-  await sendCommand(method, { tenant: move.tenant }, onLostResponse);
+  // If the controller is unreachable, this fails before a command is sent, so the outcome is known.
+  await callOperator("GetMove", { tenant: move.tenant });
+  await sendCommand(method, { tenant: move.tenant, moveId: move.id }, onLostResponse);
 }

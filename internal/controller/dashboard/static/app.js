@@ -18,7 +18,7 @@ const staleDelayMilliseconds = 2000;
 
 // The data of the last successful refresh: {readOnly, cells, list, tenant, move, samples, time}.
 let snapshot = null;
-// The latest action that has failed, or whose response was lost: {tenant, isPending, message}.
+// The latest action that has failed, or whose response was lost: {tenant, isPending, message, wasShown}.
 let command = null;
 let pollTimer;
 // Incremented by each refresh and sign-out, so that a late response is discarded.
@@ -87,6 +87,7 @@ function renderSelection({ tenant, cell }) {
   if (tenant === null) return [createEmptyNote("Select a cell to see its tenants, or a move to see its progress.")];
   if (tenant !== snapshot.tenant) return [createEmptyNote("Loading the move…")];
   if (!snapshot.move) return [createEmptyNote(`Tenant ${tenant} has no move.`)];
+  if (command?.tenant === tenant) command.wasShown = true;
   return renderDetail(snapshot, command?.tenant === tenant ? command : null);
 }
 
@@ -162,7 +163,7 @@ document.addEventListener("click", (event) => {
   }
 }, { capture: true });
 window.addEventListener("hashchange", () => {
-  if (!command?.isPending) command = null;
+  if (command?.wasShown && !command.isPending) command = null;
   renderPage();
   getElement("detail").focus({ preventScroll: true });
   scrollToSelection();

@@ -29,8 +29,9 @@ export function createFigure(label, value, ...details) {
 
 export const createEmptyNote = (...text) => createElement("p", { class: "empty" }, text);
 
-// The controllers' messages put a command between backticks.
-export const formatMessage = (message) => message.split(/`([^`]+)`/).map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+// The controllers' messages put a command between backticks, and a tenant key, which can contain backticks, between double quotes.
+export const formatMessage = (message) => message.split(/("(?:[^"\\]|\\.)*"|`cellshift (?:[^`']|'[^']*')+`)/)
+  .map((part, index) => (index % 2 && part.startsWith("`") ? createElement("code", {}, part.slice(1, -1)) : part));
 
 // className is "error", "success", "neutral", or "" for a warning. Each of content is a node or a message.
 export const createNotice = (className, ...content) => createElement("p", { class: `notice ${className}`, role: className === "error" && "alert" },

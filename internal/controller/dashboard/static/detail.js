@@ -96,7 +96,7 @@ function listFigures(move) {
   ];
   if (!isReplicating(move)) {
     return [
-      copied,
+      (progress.chunksTotal || progress.rowsCopied) && copied,
       progress.chunksTotal && createFigure("Chunks verified", `${formatCount(progress.chunksVerified)} of ${formatCount(progress.chunksTotal)}`),
       createFigure("Changes applied", formatCount(progress.changesApplied)),
       createFigure("Duration", formatMilliseconds(Math.max(elapsed, 0))),

@@ -1,9 +1,9 @@
 // The dialog that plans a move, and starts it if the plan has no blocking problem.
 
-import { callOperator, describeFailure, longTimeoutMilliseconds, sendCommand } from "./api.js";
-import { createEmptyNote, createFigure, createNotice } from "./components.js";
+import { callOperator, describeFailure, findMove, longTimeoutMilliseconds, sendCommand } from "./api.js";
+import { createEmptyNote, createFigure, createNotice, isReplicating } from "./components.js";
 import { createElement, getElement, showDialog } from "./dom.js";
-import { formatBytes, formatCount, formatMilliseconds, toNumber } from "./format.js";
+import { formatBytes, formatCount, formatMilliseconds, formatPhase, toNumber } from "./format.js";
 
 const dialog = getElement("planner");
 const form = dialog.querySelector("form");
@@ -11,6 +11,8 @@ const fields = form.elements;
 // Incremented whenever a plan on its way becomes obsolete.
 let planNumber = 0;
 let startedMove;
+// The source of the plan that is shown.
+let plannedSource;
 
 // Resolves to the move, or to undefined if the user has started none. source is null if it is unknown.
 export async function openPlanner(cells, tenant, source) {
@@ -41,9 +43,15 @@ async function planMove() {
   showResult([createEmptyNote("Checking both cells…")]);
   const number = planNumber;
   try {
+    const move = await findMove(fields.tenant.value);
+    if (move && (isReplicating(move) || ["aborting", "purging"].includes(formatPhase(move.phase)))) {
+      throw new Error(`the tenant already has a move to ${move.target}, in phase ${formatPhase(move.phase)}`);
+    }
     const { source, target, plan } = await callOperator("PlanMove", { ...getRequest(), onCollision: fields.onCollision.value }, longTimeoutMilliseconds);
     const problems = plan.problems ?? [];
-    if (number === planNumber) showResult(renderPlan(source, target, plan, problems), !problems.some((problem) => problem.blocking));
+    if (number !== planNumber) return;
+    plannedSource = source;
+    showResult(renderPlan(source, target, plan, problems), !problems.some((problem) => problem.blocking));
   } catch (error) {
     if (number === planNumber) showResult([createNotice("error", `The plan failed: ${error.message}`)]);
   }
@@ -79,7 +87,7 @@ async function startMove() {
   setStarting(true);
   try {
     const options = { cutover: fields.cutover.value, onCollision: fields.onCollision.value };
-    startedMove = (await sendCommand("StartMove", { ...getRequest(), options }, () => showResult([createEmptyNote("The response was lost. Checking the outcome…")]))).move;
+    startedMove = (await sendCommand("StartMove", { ...getRequest(), source: plannedSource, options }, () => showResult([createEmptyNote("The response was lost. Checking the outcome…")]))).move;
     dialog.close();
   } catch (error) {
     showResult([createNotice("error", describeFailure("The start", error))]);

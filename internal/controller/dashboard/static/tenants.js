@@ -71,7 +71,7 @@ export class TenantList {
 // Returns a string that changes with the cell's tenants, their moves and the cell's availability.
 function getCellVersion(name, { cells, list }) {
   const { tenantCount, outgoingMoves, incomingMoves, oldCopyTenants, reachable } = cells.find((cell) => cell.name === name) ?? {};
-  const phases = list.moves.filter((move) => move.owner === name).map((move) => [move.id, move.phase]);
+  const phases = list.moves.filter((move) => move.owner === name).map((move) => [move.id, move.phase, move.paused]);
   return JSON.stringify([tenantCount, outgoingMoves, incomingMoves, oldCopyTenants, reachable, phases]);
 }
 

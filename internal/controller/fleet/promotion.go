@@ -1,0 +1,125 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+const (
+	promotionStandbyTimeout = 5 * time.Second
+	lostTenantRemedy        = "recover the cell to a later time, or serve the previous owner's copy with `cellshift move revert --accept-lost-writes`"
+)
+
+// readIsLost reports whether the owner has no current rows of the tenant, and no correction can give it any. A removed owner counts.
+func (f *Fleet) readIsLost(ctx context.Context, tenant authority.Tenant) (isLost bool, err error) {
+	if tenant.GetCell() == "" {
+		return true, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	err = f.useCell(ctx, tenant.GetCell(), func(s session) error {
+		row, err := fence.GetStatus(ctx, s, tenant.Key)
+		step := getCorrection(s.name, row, tenant)
+		isLost = step == correctionReportLoss || step == correctionSealOutdated
+		return err
+	})
+	if err != nil || !isLost {
+		return false, err
+	}
+	// The row says nothing about a record that has changed before it was read.
+	current, err := f.store.ReadTenant(ctx, tenant.Key)
+	return current.GetEpoch() == tenant.GetEpoch() && current.GetAttempt() == tenant.GetAttempt(), err
+}
+
+// CheckNotLost fails if the owner has lost the move that brought it the tenant, so that no move can start from it. An owner that does not answer passes.
+func (f *Fleet) CheckNotLost(ctx context.Context, tenant authority.Tenant) error {
+	if !tenant.HasMovedToOwner() || f.IsUnreachable(tenant.GetCell()) {
+		return nil
+	}
+	switch isLost, _ := f.readIsLost(ctx, tenant); { // The move waits for an owner that does not answer.
+	case tenant.GetCell() == "":
+		return authority.NewError(authority.ErrInvalidState,
+			"the cell of tenant %q is not registered: add it again, or serve the previous owner's copy with `cellshift move revert --accept-lost-writes`", tenant.Key)
+	case isLost:
+		return authority.NewError(authority.ErrInvalidState, "cell %s has lost the move of tenant %q: %s", tenant.GetCell(), tenant.Key, lostTenantRemedy)
+	}
+	return nil
+}
+
+// PromoteOldCopy makes the previous owner the owner of a tenant that its owner has lost. The order is that of a cutover: the copy
+// gets a drain record, the authority commits, and the copy is activated. After a crash before the commit, the reconciliation ends
+// the import, and after it, the reconciliation activates the copy. commit wraps the transition of the commit.
+func (f *Fleet) PromoteOldCopy(ctx context.Context, lost authority.Tenant, commit func(change func(authority.Tenant) error) (authority.Tenant, error)) (authority.Tenant, error) {
+	target, err := lost.FindRevertTarget()
+	if err != nil {
+		return lost, err
+	}
+	if isLost, err := f.readIsLost(ctx, lost); err != nil {
+		return lost, errors.Join(err, authority.NewError(authority.ErrInvalidState, "if cell %s is gone for good, run `cellshift cell remove %[1]s --force` first", lost.GetCell()))
+	} else if !isLost {
+		return lost, authority.NewError(authority.ErrInvalidState, "cell %s has not lost tenant %q: run `cellshift move revert` without --accept-lost-writes", lost.GetCell(), lost.Key)
+	}
+	errChanged := authority.NewError(authority.ErrTryLater, "the record of tenant %q has just changed: repeat the command", lost.Key)
+	tenant := lost
+	err = f.useCell(ctx, target, func(s session) error {
+		if err := checkCopyComplete(ctx, s, lost); err != nil {
+			return err
+		}
+		leased, err := f.store.UpdateTenant(ctx, lost.Key, func(tenant authority.Tenant) error {
+			if tenant.Epoch != lost.GetEpoch() || tenant.Cell != lost.GetCell() || tenant.Cutover != nil {
+				return errChanged
+			}
+			tenant.DropJob("its owner has lost the tenant")
+			tenant.Generation, tenant.Attempt = tenant.Generation+1, tenant.Attempt+1
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if _, err := fence.BeginImport(ctx, s.Conn, getLease(leased)); err != nil {
+			return err
+		}
+		// Only now can no purge start.
+		if err := checkCopyComplete(ctx, s, lost); err != nil {
+			return err
+		}
+		if err := fence.MarkDrained(ctx, s.Conn, getLease(leased), domain.Attempt(leased.Attempt), promotionStandbyTimeout); err != nil {
+			return err
+		}
+		failpoint.Reach("controller/before-promotion")
+		tenant, err = commit(func(tenant authority.Tenant) error {
+			if tenant.Epoch != leased.Epoch || tenant.Cell != leased.Cell || tenant.Generation != leased.Generation || tenant.Job != nil {
+				return errChanged
+			}
+			tenant.PromoteCopy(target, leased.Attempt)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return f.reconcileTenant(ctx, s, tenant.Key)
+	})
+	return tenant, err
+}
+
+// checkCopyComplete fails unless the cell has kept the rows that it had when the tenant left it.
+func checkCopyComplete(ctx context.Context, s session, tenant authority.Tenant) error {
+	row, err := fence.GetStatus(ctx, s, tenant.Key)
+	if err != nil {
+		return err
+	}
+	purgedEpoch, err := fence.ReadPurgedEpoch(ctx, s.Conn, tenant.Key)
+	if err != nil {
+		return err
+	}
+	if arrivalEpoch := tenant.FindArrival().GetEpoch(); !row.HasRetainedRows || int64(row.Epoch) < arrivalEpoch-1 || int64(purgedEpoch) >= arrivalEpoch {
+		return authority.NewError(authority.ErrInvalidState, "its copy of tenant %q is incomplete, because a purge has begun or the cell was restored", tenant.Key)
+	}
+	return nil
+}
