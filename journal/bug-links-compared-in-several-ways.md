@@ -12,4 +12,4 @@
 
 **Cost and limits.** A schema with a `PERIOD` foreign key on a moved table cannot move. A child column in another collation than a nondeterministic parent key needs an index in the latter.
 
-**Open.** `transfer/subtree.go` does not use `GetKeysCondition` yet: `case-insensitive-parent-key-loses-children.sh` fails.
+**Missed at first.** The listing of children and the search for orphans in `transfer/subtree.go` kept their own comparison. They now call `GetKeysCondition` too.

@@ -10,4 +10,4 @@
 
 **Cost.** Each evaluation of the gates scans a polymorphic table without such an index, or with another rule and an undeclared type, unthrottled, and no round runs meanwhile. Not measured.
 
-**Still open.** A type whose first row commits after the gate, and a type that is not named after a table. The former needs a record in the fence.
+A type whose first row commits after the gate, and one that is not named after a table, are in [bug-boundary-writes-sampled.md](bug-boundary-writes-sampled.md).

@@ -12,7 +12,7 @@
 
 **Cost and limits.** Two more queries per schema load. A cell that is added after the rename needs the new name in the file.
 
-**Open.** `migrate_assignments` still finds a view by `to_regclass`: `renamed-shared-table-with-view-is-unfenced.sh` fails.
+**Missed at first.** `migrate_assignments` kept `to_regclass`, so a view still unfenced shared rows. It now calls `find_table` too.
 
 **Two faults of this fix,** found by the independent check of the core. A shadow table that was listed as `local` kept that rule after it had replaced an owned table, and a move left
 its rows behind (`core/swapped-in-table-inherits-local-rule`). A table that takes another classified table's name now gets that name's rule. A rotated `local` table got the default rule, which

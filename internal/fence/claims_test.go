@@ -95,8 +95,8 @@ func TestOldSnapshotCannotNameAReplacedParent(t *testing.T) {
 
 func TestSecondAlternativeCannotNameAnImportedParent(t *testing.T) {
 	t.Parallel()
-	// Without a foreign key, the guard of declared references refuses the row first.
-	for constraint, expected := range map[string]string{"REFERENCES note": "reserved for tenant 3", "": "does not own tenant 3"} {
+	const expected = "does not own tenant 3" // The guard of references refuses the row before that of claims.
+	for _, constraint := range []string{"REFERENCES note", ""} {
 		f := newFixture(t, "CREATE TABLE star (id int PRIMARY KEY, project_id bigint, note_id bigint "+constraint+")",
 			"  public.star: {any_of: [{parent: {column: project_id, table: public.project}}, {parent: {column: note_id, table: public.note}}]}\n")
 		f.beginNewImport()

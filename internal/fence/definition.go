@@ -18,8 +18,9 @@ type tableDefinition struct {
 	Name string `json:"name"`
 	// IsShared is true if the rows have no owner.
 	IsShared bool `json:"is_shared"`
-	// IsLocal is true for a local or reference table, whose trigger only guards its references.
+	// IsLocal is true for a table that does not move, whose trigger only has the guard of sql/boundary.sql.
 	IsLocal     bool `json:"is_local,omitempty"`
+	IsReference bool `json:"is_reference,omitempty"`
 	IsRoot      bool `json:"is_root,omitempty"`
 	IsImmutable bool `json:"is_immutable,omitempty"`
 	// IsOwnedByAssignment is the result of Table.IsOwnedByAssignment.
@@ -63,6 +64,7 @@ type tableDefinition struct {
 // expressionTemplates are format strings over the definition's Operands. Each yields an SQL expression for one row.
 type expressionTemplates struct {
 	referenceTemplates
+	boundaryTemplates
 	oldIDTemplates
 	Owner string `json:"owner"`
 	// UsualOwner is NULL or equals Owner, and can be cheaper. It is the empty string for an unassigned
@@ -111,7 +113,7 @@ type rootLink struct {
 
 // isFenced reports whether the table needs a trigger.
 func isFenced(table *tenancy.Table) bool {
-	return !isLocal(table) || len(tenancy.ListUnenforcedReferences(table.References)) > 0
+	return !isLocal(table) || table.Kind == tenancy.KindReference || len(tenancy.ListCrossingReferences(table.References)) > 0
 }
 
 func isLocal(table *tenancy.Table) bool {
@@ -126,6 +128,7 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 		Name:                table.Name.Quote(),
 		IsShared:            table.Kind != tenancy.KindOwned,
 		IsLocal:             isLocal(table),
+		IsReference:         table.Kind == tenancy.KindReference,
 		IsRoot:              table == schema.Root,
 		IsImmutable:         table.Sharing == tenancy.SharingImmutable,
 		IsOwnedByAssignment: table.IsOwnedByAssignment(),
@@ -156,6 +159,7 @@ func encodeDefinition(schema *tenancy.Schema, table *tenancy.Table) string {
 		definition.addLinks(table, links)
 	}
 	definition.addReferences(table)
+	definition.addBoundary(table)
 	definition.addOldIDs(table)
 	encoded, _ := json.Marshal(definition) // Strings, booleans and integers cannot fail.
 	return string(encoded)

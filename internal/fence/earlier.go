@@ -75,7 +75,8 @@ func WaitForWriters(ctx context.Context, conn *pgx.Conn, lease Lease, schema *te
 // respecting an import's rows and keys has ended. report is as for WaitForWriters.
 func WaitForLinkWriters(ctx context.Context, conn *pgx.Conn, lease Lease, schema *tenancy.Schema, report func(description string)) error {
 	linkTables := listRelations(schema, func(table *tenancy.Table) bool {
-		return len(table.Children) > 0 || readsAssignments(table) || schema.ListRootLinks(table) != nil
+		return len(table.Children) > 0 || readsAssignments(table) || schema.ListRootLinks(table) != nil ||
+			len(tenancy.ListCrossingReferences(table.References)) > 0
 	})
 	// The check of these depends on the tenant's state, which ExpectReverseImport does not change.
 	unenforcedTables := listRelations(schema, func(table *tenancy.Table) bool {

@@ -80,6 +80,7 @@ var (
 		"binding",
 		"generated",
 		"general_path",
+		"boundary",
 		"shortcut",
 		"trigger_function",
 		"triggers",

@@ -33,7 +33,11 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 		return nil, err
 	}
 	binder.completeTables()
-	binder.schema.OpenQuestions = binder.listOpenQuestions()
+	extensionQuestions, err := binder.listExtensionQuestions(ctx, querier)
+	if err != nil {
+		return nil, err
+	}
+	binder.schema.OpenQuestions = append(binder.listOpenQuestions(), extensionQuestions...)
 	binder.schema.Sequences = newSequenceRules(config.sequences, binder.schema.RootKey)
 	return binder.schema, binder.schema.ReadSizes(ctx, querier)
 }
@@ -46,6 +50,8 @@ type alternative struct {
 	// precedingLinks is set for the root table's own key: a row that names a parent
 	// is not a tenant, even while that parent is absent from the cell.
 	precedingLinks []*ParentLink
+	// opaqueConditions has the `when` of each entry with `to: none` for column.
+	opaqueConditions []conditions
 }
 
 type binder struct {

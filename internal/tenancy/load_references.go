@@ -50,7 +50,7 @@ func (binder *binder) bindReferenceRule(child *relation, rule referenceRule) {
 	errorCount := len(binder.errorList)
 	columns := binder.findColumns(child, rule.columns)
 	if rule.parent == (TableName{}) {
-		child.OpaqueColumns = sliceutil.AppendDistinct(child.OpaqueColumns, columns...)
+		child.addOpaqueColumns(columns, binder.bindConditions(child, rule.when))
 		return
 	}
 	if binder.catalog.byName[rule.parent] == nil && binder.config.tables[rule.parent] != nil {
@@ -77,6 +77,18 @@ func (binder *binder) bindReferenceRule(child *relation, rule referenceRule) {
 	reference.IsDeclared, reference.AllowsDangling = true, reference.AllowsDangling || rule.allowsDangling
 	if rule.compared != nil {
 		reference.ComparedColumns = compared
+	}
+}
+
+// addOpaqueColumns binds an entry with `to: none`.
+func (relation *relation) addOpaqueColumns(columns []Column, when conditions) {
+	if len(when) == 0 {
+		relation.OpaqueColumns = sliceutil.AppendDistinct(relation.OpaqueColumns, columns...)
+	}
+	for _, rule := range relation.alternatives {
+		if slices.Contains(columns, rule.column) {
+			rule.opaqueConditions = append(rule.opaqueConditions, when)
+		}
 	}
 }
 

@@ -41,8 +41,8 @@ func (parser *parser) parseReference(line int, values fields) referenceRule {
 	switch {
 	case len(rule.columns) == 0:
 		parser.addError(line, "column must name one or more columns")
-	case isOpaque && len(values) > 3:
-		parser.addError(line, "`to: none` takes only from and column")
+	case isOpaque && (rule.key != nil || rule.compared != nil || values["dangling"] != nil):
+		parser.addError(line, "`to: none` takes only from, column and when")
 	case rule.key != nil && len(rule.key) != len(rule.columns):
 		parser.addError(line, "column has %d names and key has %d: expected the same number", len(rule.columns), len(rule.key))
 	case rule.compared != nil && rule.allowsDangling:

@@ -59,7 +59,7 @@ func TestParseReportsLineAndCause(t *testing.T) {
 		{fileHeader + "references:\n  - {from: a, column: [], to: b}", "line 4: column must name one or more columns"},
 		{fileHeader + "references:\n  - {from: a, column: [x, X], to: b}", "line 4: duplicate column X in column"},
 		{fileHeader + "references:\n  - {from: a, column: [x, y], to: b, key: z}", "line 4: column has 2 names and key has 1"},
-		{fileHeader + "references:\n  - {from: a, column: x, to: none, dangling: true}", "line 4: `to: none` takes only from and column"},
+		{fileHeader + "references:\n  - {from: a, column: x, to: none, dangling: true}", "line 4: `to: none` takes only from, column and when"},
 		{fileHeader + "references:\n  - {from: a, column: x, to: b, dangling: true, compare: [y]}", "line 4: compare has no effect beside `dangling: true`"},
 		{fileHeader + "#" + strings.Repeat("x", tenancy.MaxFileBytes), "larger than the limit of 1048576 bytes"},
 		{fileHeader + "  a: &rule {any_of: [*rule]}", "aliases expand to more than"},

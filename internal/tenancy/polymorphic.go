@@ -11,56 +11,76 @@ type PolymorphicKey struct {
 	Column, TypeColumn Column
 }
 
-// HasOtherOwner reports whether a row can have a tenant although no rule follows the key for its type.
-func (key PolymorphicKey) HasOtherOwner() bool {
-	return slices.ContainsFunc(key.Table.alternatives, func(rule *alternative) bool {
-		return rule.link == nil || rule.column != key.Column && !rule.link.Parent.IsAssigned
-	})
-}
-
 // ListPolymorphicKeys omits a column that an entry of `references` declares for all types.
 func (schema *Schema) ListPolymorphicKeys() (keys []PolymorphicKey) {
 	for _, table := range schema.Tables {
-		for _, rule := range table.alternatives {
-			if len(rule.conditions) != 1 {
-				continue
-			}
-			key := PolymorphicKey{table, rule.column, rule.conditions[0].column}
-			isName := key.TypeColumn.IsString() || len(key.TypeColumn.ListEnumLabels()) > 0
-			if isName && !slices.Contains(keys, key) && table.isColumnUnresolved(key.Column.Name) {
-				keys = append(keys, key)
-			}
+		keys = append(keys, table.listPolymorphicKeys()...)
+	}
+	return keys
+}
+
+func (table *Table) listPolymorphicKeys() (keys []PolymorphicKey) {
+	for _, rule := range table.alternatives {
+		if len(rule.conditions) != 1 {
+			continue
+		}
+		key := PolymorphicKey{table, rule.column, rule.conditions[0].column}
+		isName := key.TypeColumn.IsString() || len(key.TypeColumn.ListEnumLabels()) > 0
+		if isName && !slices.Contains(keys, key) && table.isColumnUnresolved(key.Column.Name) {
+			keys = append(keys, key)
 		}
 	}
 	return keys
 }
 
-// FindUndeclaredType returns the reference that rows of the type typeName imply, if it is
-// the name of an owned table, as Ci::Build is of ci_builds or builds, and nothing declares it.
-func (schema *Schema) FindUndeclaredType(key PolymorphicKey, typeName string) *Reference {
-	implied := conditions{{column: key.TypeColumn, values: []string{typeName}}}
-	// conditions.excludes does not decide for a citext or char column, whose different constants can be equal.
-	namesOtherTypes := func(declared condition) bool {
-		return declared.column == key.TypeColumn && !slices.ContainsFunc(declared.values, func(value string) bool { return strings.EqualFold(strings.TrimRight(value, " "), typeName) })
+// listDeclaredConditions returns the conditions of the rules and of the entries of `references` for the key's column.
+func (key PolymorphicKey) listDeclaredConditions() []conditions {
+	declared := key.Table.listExemptions()
+	for _, rule := range key.Table.alternatives {
+		if rule.column == key.Column {
+			declared = append(declared, rule.conditions)
+		}
 	}
-	if slices.ContainsFunc(key.Table.References, func(declared *Reference) bool {
-		return slices.Contains(declared.Columns, key.Column) && !declared.conditions.excludes(implied) && !slices.ContainsFunc(declared.conditions, namesOtherTypes)
-	}) {
-		return nil
-	}
+	return declared
+}
+
+// GetUndeclaredPredicate is true if the row has the key, with a type that no rule and no entry of `references` covers.
+func (key PolymorphicKey) GetUndeclaredPredicate(alias string) string {
+	return joinAnd(key.Column.Qualify(alias)+" IS NOT NULL", key.TypeColumn.Qualify(alias)+" IS NOT NULL", negateConditions(key.listDeclaredConditions(), alias))
+}
+
+// IsTypeDeclared is true only if GetUndeclaredPredicate is false for every row of the type typeName.
+func (key PolymorphicKey) IsTypeDeclared(typeName string) bool {
+	return slices.ContainsFunc(key.listDeclaredConditions(), func(declared conditions) bool {
+		return len(declared) == 1 && declared[0].column == key.TypeColumn && slices.Contains(declared[0].values, typeName)
+	})
+}
+
+// FormatOpaqueEntry returns the item of `references` under which rows of the type typeName may lack a tenant.
+func (key PolymorphicKey) FormatOpaqueEntry(typeName string) string {
+	return key.Table.formatOpaqueEntry(key.Column, key.selectType(typeName))
+}
+
+func (key PolymorphicKey) selectType(typeName string) conditions {
+	return conditions{{column: key.TypeColumn, values: []string{typeName}}}
+}
+
+// GuessReference returns the reference that rows of the type typeName imply, if it is
+// the name of an owned table, as Ci::Build is of ci_builds or builds. Otherwise it returns nil.
+func (schema *Schema) GuessReference(key PolymorphicKey, typeName string) *Reference {
 	segments := strings.FieldsFunc(typeName, func(character rune) bool { return strings.ContainsRune(`:\./`, character) })
 	for index := range segments {
 		names := listPluralForms(foldName(strings.Join(segments[index:], "")))
 		for _, parent := range schema.Tables {
 			if parent.Kind == KindOwned && !parent.IsOwnedByAssignment() && len(parent.Key) == 1 && areComparable(key.Column, parent.Key[0]) && slices.Contains(names, foldName(parent.Name.Name)) {
-				return &Reference{Child: key.Table, Parent: parent, Columns: []Column{key.Column}, ParentColumns: parent.Key, conditions: implied}
+				return &Reference{Child: key.Table, Parent: parent, Columns: []Column{key.Column}, ParentColumns: parent.Key, conditions: key.selectType(typeName)}
 			}
 		}
 	}
 	return nil
 }
 
-// FormatRuleWithType returns the entry of `tables` that has the result of FindUndeclaredType as its last parent.
+// FormatRuleWithType returns the entry of `tables` that has the result of GuessReference as its last parent.
 // At that position it changes no row's tenant, so it can be applied during a move.
 func (reference *Reference) FormatRuleWithType() string {
 	return reference.Child.formatRule(append(slices.Clone(reference.Child.alternatives), reference.createAlternative()))

@@ -139,12 +139,17 @@ func (table *Table) ListOwnIntegerKeyColumns() []Column {
 	})
 }
 
-// ListUnenforcedReferences returns the references through which a row can name another owner's row
-// without locking it, because they have no foreign key. It omits those of ListAssigningReferences.
-func ListUnenforcedReferences(references []*Reference) []*Reference {
+// ListCrossingReferences returns the references through which a row can name an owned row of another tenant than its own.
+// It omits those of ListAssigningReferences.
+func ListCrossingReferences(references []*Reference) []*Reference {
 	return slices.DeleteFunc(slices.Clone(references), func(reference *Reference) bool {
 		child, parent := reference.Child, reference.Parent
-		return reference.ForeignKey != nil || reference.AllowsDangling || parent.Kind != KindOwned ||
+		return reference.AllowsDangling || parent.Kind != KindOwned ||
 			parent.IsAssigned && (child.Kind == KindOwned || child.Kind == KindShared) || reference.PassesOwnerToChild()
 	})
+}
+
+// ListUnenforcedReferences returns the crossing references that do not lock the row which they name, because they have no foreign key.
+func ListUnenforcedReferences(references []*Reference) []*Reference {
+	return slices.DeleteFunc(ListCrossingReferences(references), func(reference *Reference) bool { return reference.ForeignKey != nil })
 }

@@ -121,8 +121,8 @@ func TestRecordedChecksSpareTheCutoverAndTheRevertAScan(t *testing.T) {
 	cluster.MustRun("move", "revert", tenant)
 	require.Zero(t, countChecks())
 
-	// No round sees a neighbour's reference, so it can pass a cutover. The purge then keeps the rows.
-	pgtest.Exec(t, target, `INSERT INTO lines VALUES (7000, 9, 1)`)
+	// The purge keeps the rows of a reference that has passed the fence.
+	pgtest.Exec(t, cluster.GetAdminDSN(2), bypassFenceSQL+`INSERT INTO lines VALUES (7000, 9, 1)`)
 	require.Contains(t, cluster.Run("move", "purge", tenant).Stderr, "(id, letter_id)=(7000, 1) of tenant 9")
 	require.Equal(t, 1, pgtest.QueryValue[int](t, target, `SELECT count(*) FROM letters WHERE id = 1`))
 }

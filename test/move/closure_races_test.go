@@ -24,7 +24,7 @@ func TestReplicationKeepsRowsThatResidentsReference(t *testing.T) {
 		}
 		pgtest.Exec(t, owner, `INSERT INTO letters VALUES (7, 1, 1), (8, 1, 1); INSERT INTO lines VALUES (8, 1, 8)`)
 		waitUntil("EXISTS (SELECT FROM letters WHERE id = 7)")
-		pgtest.Exec(t, replica, `INSERT INTO lines VALUES (7, 9, 7)`)
+		pgtest.Exec(t, cluster.GetAdminDSN(copyNumber), bypassFenceSQL+`INSERT INTO lines VALUES (7, 9, 7)`)
 		// Neither an update of the referenced row nor the deletion of another row breaks the reference.
 		pgtest.Exec(t, owner, `UPDATE letters SET role_id = NULL WHERE id = 7; DELETE FROM lines WHERE id = 8; DELETE FROM letters WHERE id = 8`)
 		waitUntil("EXISTS (SELECT FROM letters WHERE id = 7 AND role_id IS NULL) AND NOT EXISTS (SELECT FROM letters WHERE id = 8)")

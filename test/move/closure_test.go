@@ -96,6 +96,9 @@ func TestCutoverAndRevertWaitForBrokenReferences(t *testing.T) {
 	require.Equal(t, "cell-1", cluster.GetRoute(tenant).GetCell())
 }
 
+// bypassFenceSQL lets an administrator's session add a reference that the fence would refuse, as one from before an upgrade can exist.
+const bypassFenceSQL = "SET session_replication_role = replica; SET cellshift.mover = on;"
+
 func TestPurgeKeepsReferencedRows(t *testing.T) {
 	t.Parallel()
 	cluster := startReferenceCluster(t)
@@ -103,7 +106,7 @@ func TestPurgeKeepsReferencedRows(t *testing.T) {
 	countRows := func(query string) int { return pgtest.QueryValue[int](t, source, "SELECT count(*) FROM "+query) }
 	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--wait")
 
-	pgtest.Exec(t, source, `INSERT INTO lines VALUES (3, NULL, 1)`)
+	pgtest.Exec(t, cluster.GetAdminDSN(1), bypassFenceSQL+`INSERT INTO lines VALUES (3, NULL, 1)`)
 	require.Contains(t, cluster.Run("move", "purge", tenant).Stderr, "referenced by 1 row with no tenant")
 	require.Equal(t, 3, countRows("firms, letters WHERE firms.id = 1")+countRows("lines WHERE firm_id = 1"), "a refused purge deletes nothing")
 	// This rule would make the line a part of the old copy, although it was never moved.
@@ -117,9 +120,9 @@ func TestPurgeKeepsReferencedRows(t *testing.T) {
 	cluster.ArmFailpoint("mover-1", beforeDelete, "sleep=500ms")
 	requestWithoutWaiting(t, cluster, "purge")
 	cluster.WaitForFailpoint(beforeDelete)
-	transaction, err := pgtest.Connect(t, source).Begin(t.Context())
+	transaction, err := pgtest.Connect(t, cluster.GetAdminDSN(1)).Begin(t.Context())
 	require.NoError(t, err)
-	_, err = transaction.Exec(t.Context(), `INSERT INTO lines VALUES (4, 2, 1)`)
+	_, err = transaction.Exec(t.Context(), bypassFenceSQL+`INSERT INTO lines VALUES (4, 2, 1); SELECT FROM letters WHERE id = 1 FOR KEY SHARE`)
 	require.NoError(t, err)
 	cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool { return countRows("pg_locks WHERE NOT granted") > 0 })
 	require.NoError(t, transaction.Commit(t.Context()))

@@ -39,6 +39,10 @@ DECLARE
         new_key := @NEW.key@;
         new_links := @NEW.links@;
         IF new_owner IS NULL THEN SELECT @NEW.owner@, @NEW.is_dangling@ INTO new_owner, new_is_dangling; END IF;
+        IF new_owner IS NULL AND NOT new_is_dangling AND cellshift.has_assignments() THEN
+            needs_owner := @NEW.needs_owner@;
+            has_undeclared_type := @NEW.has_undeclared_type@;
+        END IF;
     ELSE
         -- One statement can delete a parent and insert its key again, with another parent.
         successor := @OLD.successor@;
@@ -61,7 +65,7 @@ $template$);
     END IF;
     RETURN format($template$
 DECLARE
-    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[];
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; has_undeclared_type boolean;
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN%s%s%s
@@ -69,6 +73,8 @@ BEGIN%s%s%s
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, %s, %s, %s);
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);%s
+    ELSIF needs_owner THEN
+        PERFORM cellshift.guard_unowned_row(root, new_key, has_undeclared_type);
     END IF;
 END$template$, CASE WHEN recovery IS NULL THEN statements ELSE cellshift.render_handler(statements, recovery) END,
         '    IF ' || (properties ->> 'is_shared') || ' THEN PERFORM cellshift.log_shared_change(root, old_key, new_key); RETURN; END IF;',
@@ -90,7 +96,8 @@ DECLARE
     dynamic_definition jsonb := jsonb_build_object('recorded_name', '', 'operands', '[{"bound_name": "*"}]'::jsonb, 'templates', (
         SELECT jsonb_object_agg(key, format('cellshift.evaluate_template(bound, %L, %%s, NULL::%s)', key, value)) FROM jsonb_each_text('{
             "owner": "text", "claimant": "text", "owner_columns": "text", "is_dangling": "boolean", "key": "text[]", "links": "text[]",
-            "successor": "text[]", "link_hashes": "bigint[]", "locks_zone": "boolean", "parent_owners": "text[]"}')));
+            "successor": "text[]", "link_hashes": "bigint[]", "locks_zone": "boolean", "parent_owners": "text[]",
+            "needs_owner": "boolean", "has_undeclared_type": "boolean"}')));
     properties jsonb := jsonb_build_object(
         'link_columns', $sql$cellshift.get_array(bound, 'link_columns')$sql$, 'link_enforced', $sql$cellshift.get_array(bound, 'link_enforced')::boolean[]$sql$,
         'has_enforced_ancestors', $sql$bound ? 'has_enforced_ancestors'$sql$, 'has_fallback_descendants', $sql$(bound -> 'has_fallback_descendants')::boolean$sql$,

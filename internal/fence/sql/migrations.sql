@@ -31,7 +31,7 @@ BEGIN
             'templates', jsonb_build_object('owner', 'cellshift.format_value(%1$s)', 'usual_owner', 'cellshift.format_value(%1$s)', 'owner_columns', 'concat(%1$s)',
                 'key', (SELECT format('ARRAY[%s]::pg_catalog.text[]', string_agg(format('cellshift.format_value(%%%s$s) COLLATE pg_catalog."C"', 1 + key_index), ', '))
                         FROM generate_subscripts(key_columns, 1) AS key_index),
-                'is_dangling', 'false', 'links', 'NULL::text[]', 'successor', 'NULL::text[]'));
+                'is_dangling', 'false', 'needs_owner', 'true', 'links', 'NULL::text[]', 'successor', 'NULL::text[]'));
     END IF;
     IF NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = root AND definition = new_definition) THEN
         PERFORM cellshift.register_table(root, new_definition, '');

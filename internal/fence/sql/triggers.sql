@@ -139,6 +139,7 @@ BEGIN
     IF EXISTS (SELECT FROM cellshift.key_mapping) THEN
         PERFORM cellshift.rename_key_mappings(root);
     END IF;
+    PERFORM cellshift.widen_boundary_writes(root, new_definition);
     DELETE FROM cellshift.fenced_table WHERE relation = root;
     INSERT INTO cellshift.fenced_table SELECT fenced.*;
 END $$;

@@ -22,7 +22,7 @@ const beginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL idle_in_trans
 const maxClearAttempts = 5
 
 // ClearRecords deletes the tenant's move records that the cell's state makes obsolete:
-// the spool and its ledger unless it is exporting, and those of the import if it owns the tenant. One
+// the spool, its ledger and the boundary writes unless it is exporting, and those of the import if it owns the tenant. One
 // snapshot serves all statements, so a delayed call cannot touch a later move's records.
 // It then releases the shared rows of an active tenant.
 func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
@@ -45,7 +45,7 @@ func deleteObsoleteRecords(ctx context.Context, conn *pgx.Conn, tenant domain.Te
 		}
 		var tables []string
 		if status.State != fence.StateExporting {
-			tables = append(tables, "spooled_change", "source_ledger")
+			tables = append(tables, "spooled_change", "source_ledger", "boundary_write")
 		}
 		if status.State == fence.StateActive || status.State == fence.StateExporting {
 			tables = append(tables, "chunk", "target_ledger", "copy_audit_baseline", "detached_parent", "removed_edge", "imported_shared_row", "inherited_import")

@@ -150,11 +150,7 @@ func (checker *Checker) checkDepartures(ctx context.Context, snapshot pg.Snapsho
 		}
 		departedSQL := "SELECT " + alias + ".* " + current.fromSQL
 		for _, reference := range current.referencedBy {
-			selections = append(selections, selection{reference: reference, fromSQL: pg.FormatSQL(
-				"FROM @child@ @alias@ WHERE EXISTS (SELECT FROM (@departed@) departed WHERE @join@) AND @owner@ = @tenant@", pg.Operands{
-					"child": reference.Child.GetRelation(), "alias": alias, "departed": departedSQL, "join": reference.GetJoinCondition(alias, "departed"),
-					"owner": reference.Child.GetOwnerExpression(alias), "tenant": pg.QuoteLiteral(checker.Tenant),
-				})})
+			selections = append(selections, checker.selectReferrers(reference, departedSQL))
 		}
 		for _, reference := range current.references {
 			query := checker.source.newQuery(reference, checker.source.selectOwnedRows(reference.Parent))

@@ -87,6 +87,9 @@ func (checker *Checker) CheckReplacedValues(ctx context.Context, snapshot pg.Sna
 
 // listArrivalSearches returns the references to parent whose search for a few rows reads little. Package assignment searches for those of a shared row.
 func (scan *cellScan) listArrivalSearches(parent *tenancy.Table) []*tenancy.Reference {
+	if scan == nil {
+		return nil
+	}
 	return slices.DeleteFunc(scan.ListReferences(parent), func(reference *tenancy.Reference) bool {
 		return !parent.KeyIsUnique || parent.IsAssigned || reference.Child.HasManyPartitions() ||
 			!scan.searches[reference].isIndexed && reference.Child.GetEstimatedRows() > sampledChildRowCount
@@ -99,7 +102,7 @@ func (checker *Checker) ListNewKeys(ctx context.Context, keys map[*transfer.Tabl
 	var tables []*transfer.Table
 	var statements []string
 	for table, tableKeys := range keys {
-		if len(checker.source.listArrivalSearches(table.Source.Table)) > 0 {
+		if len(checker.source.listArrivalSearches(table.Source.Table))+len(checker.target.listArrivalSearches(table.Target.Table)) > 0 {
 			tables, statements = append(tables, table), append(statements, selectValues(table.Target, table.Target.Key, table.Target.GetKeysSQL(tableKeys)))
 		}
 	}
@@ -117,27 +120,43 @@ func (checker *Checker) ListNewKeys(ctx context.Context, keys map[*transfer.Tabl
 	return newKeys, err
 }
 
-// CheckNewKeys searches, as of snapshot, for the other owners' referrers of the result of ListNewKeys.
-func (checker *Checker) CheckNewKeys(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key) ([]Violation, error) {
-	var statements []string
-	var candidates [][]referrerQuery
+// CheckNewKeys searches for the other owners' referrers of the result of ListNewKeys: on the source as of snapshot, and among the
+// target's residents. It calls waitForRows, which must return when the target has the rows, only if a resident can reference one.
+func (checker *Checker) CheckNewKeys(ctx context.Context, snapshot pg.SnapshotID, keys map[*transfer.Table][]changelog.Key, waitForRows func() error) ([]Violation, error) {
+	sourceRows, targetRows := map[*tenancy.Table]string{}, map[*tenancy.Table]string{}
 	for table, tableKeys := range keys {
-		fromSQL, references := table.Source.GetOwnedKeysSQL(tableKeys), checker.source.listArrivalSearches(table.Source.Table)
-		for group := range slices.Chunk(references, statementsPerScript) {
-			// These subqueries are cheaper to plan than the queries that name the rows. In a select list they stay index lookups.
-			tests := sliceutil.Map(group, func(reference *tenancy.Reference) string {
-				return checker.source.newSearch(reference).GetExistsPredicate(alias)
-			})
-			statements = append(statements, fmt.Sprintf("SELECT bool_or(%s) FROM (SELECT %s.* %s OFFSET 0) %s", strings.Join(tests, " OR "), alias, fromSQL, alias))
-			candidates = append(candidates, sliceutil.Map(group, func(reference *tenancy.Reference) referrerQuery { return checker.source.newQuery(reference, fromSQL) }))
+		sourceRows[table.Source.Table] = table.Source.GetOwnedKeysSQL(tableKeys)
+		if len(checker.target.listArrivalSearches(table.Target.Table)) > 0 {
+			targetRows[table.Target.Table] = table.Target.GetKeysSQL(tableKeys) + " AND " + table.Target.GetCopiedPredicate()
 		}
 	}
 	findings := &Findings{}
-	results, err := checker.Source.runScripts(ctx, snapshot, statements)
-	for index, rows := range results {
-		if err == nil && string(rows[0][0]) == "t" {
-			err = checker.source.runQueries(ctx, snapshot, candidates[index], findings)
+	err := checker.source.searchArrivals(ctx, snapshot, sourceRows, findings)
+	if err == nil && len(targetRows) > 0 {
+		if err = waitForRows(); err == nil {
+			err = checker.target.searchArrivals(ctx, "", targetRows, findings)
 		}
 	}
 	return findings.ListViolations(checker.Source.Name, checker.Target.Name), err
+}
+
+// searchArrivals searches for the referrers of the rows that selections has for each table, as FROM and WHERE clauses.
+func (scan *cellScan) searchArrivals(ctx context.Context, snapshot pg.SnapshotID, selections map[*tenancy.Table]string, findings *Findings) error {
+	var statements []string
+	var candidates [][]referrerQuery
+	for table, fromSQL := range selections {
+		for group := range slices.Chunk(scan.listArrivalSearches(table), statementsPerScript) {
+			// These subqueries are cheaper to plan than the queries that name the rows. In a select list they stay index lookups.
+			tests := sliceutil.Map(group, func(reference *tenancy.Reference) string { return scan.newSearch(reference).GetExistsPredicate(alias) })
+			statements = append(statements, fmt.Sprintf("SELECT bool_or(%s) FROM (SELECT %s.* %s OFFSET 0) %s", strings.Join(tests, " OR "), alias, fromSQL, alias))
+			candidates = append(candidates, sliceutil.Map(group, func(reference *tenancy.Reference) referrerQuery { return scan.newQuery(reference, fromSQL) }))
+		}
+	}
+	results, err := scan.Cell.runScripts(ctx, snapshot, statements)
+	for index, rows := range results {
+		if err == nil && string(rows[0][0]) == "t" {
+			err = scan.runQueries(ctx, snapshot, candidates[index], findings)
+		}
+	}
+	return err
 }

@@ -1,10 +1,8 @@
 package closure
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -43,15 +41,13 @@ func (checker *Checker) compareCells(ctx context.Context, comparisons []comparis
 }
 
 // HasChangedRows reports whether a referenced row that does not move has come to differ between the cells since it was checked.
-// No round sees such a change, because it is not the tenant's. It compares the tables that were equal, and at most maxKeyCount
-// rows of others, starting with the references that have the fewest. After a true result, a new Checker must check the tables of ListExternalChildren.
-func (checker *Checker) HasChangedRows(ctx context.Context, maxKeyCount int) (bool, error) {
-	comparisons, keys := slices.Clone(checker.equalTables), checker.resolved.getEqualKeys()
-	for _, reference := range slices.SortedFunc(maps.Keys(keys), func(left, right *tenancy.Reference) int { return cmp.Compare(len(keys[left]), len(keys[right])) }) {
-		selected := keys[reference][:min(len(keys[reference]), maxKeyCount)]
-		maxKeyCount -= len(selected)
-		if len(selected) > 0 {
-			comparisons = append(comparisons, comparison{getHashLookupSQL(reference, selected), checker.getTargetSQL(reference, selected)})
+// No round sees such a change, because it is not the tenant's. It compares the tables that were equal, and the rows of the others for
+// which isCompared is true. After a true result, a new Checker must check the tables of ListExternalChildren.
+func (checker *Checker) HasChangedRows(ctx context.Context, isCompared func(*tenancy.Table) bool) (bool, error) {
+	comparisons := slices.Clone(checker.equalTables)
+	for reference, keys := range checker.resolved.getEqualKeys() {
+		if isCompared(reference.Parent) {
+			comparisons = append(comparisons, comparison{getHashLookupSQL(reference, keys), checker.getTargetSQL(reference, keys)})
 		}
 	}
 	var hasChanged atomic.Bool

@@ -25,8 +25,6 @@ const (
 // ranges of the referenced table alone bound no statement. See journal/reference-scan.md.
 type searchPlan struct {
 	isIndexed bool
-	// hasOwnerIndexes is true if an index finds the rows of the referencing table with a NULL in a column of its rule.
-	hasOwnerIndexes bool
 	// readsChildRanges makes the search a part of each range of the referencing table, which is then read for all tenants.
 	readsChildRanges bool
 	// partCount is otherwise the number of statements for each range of the referenced table.
@@ -34,8 +32,8 @@ type searchPlan struct {
 	partCount int
 }
 
-// leadingColumnsSQL lists the columns that start an index of the tables in @tables@, and whether one of those has all rows.
-const leadingColumnsSQL = `SELECT concat(i.indrelid, ' ', a.attname), bool_or(i.indpred IS NULL) FROM pg_index i JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = i.indkey[0]
+// leadingColumnsSQL lists the columns that start an index of the tables in @tables@.
+const leadingColumnsSQL = `SELECT concat(i.indrelid, ' ', a.attname) FROM pg_index i JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = i.indkey[0]
 	WHERE i.indisvalid AND i.indrelid = ANY (@tables@::oid[]) GROUP BY 1`
 
 // listSearchedReferences returns the references from child that can prevent the event.
@@ -62,14 +60,13 @@ func (scan *cellScan) planSearches(ctx context.Context, sizes map[tenancy.TableN
 	if err != nil {
 		return err
 	}
-	isLeading, isComplete := map[string]bool{}, map[string]bool{}
+	isLeading := map[string]bool{}
 	for _, row := range results[0] {
-		isLeading[string(row[0])], isComplete[string(row[0])] = true, string(row[1]) == "t"
+		isLeading[string(row[0])] = true
 	}
 	for _, reference := range references {
 		child, childSize, parentChunkCount := reference.Child, sizes[reference.Child.Name], max(1, sizes[reference.Parent.Name].ChunkCount)
 		plan := searchPlan{isIndexed: slices.ContainsFunc(reference.Columns, func(column tenancy.Column) bool { return isLeading[fmt.Sprint(child.OID, " ", column.Name)] })}
-		plan.hasOwnerIndexes = !slices.ContainsFunc(listNullableOwnerColumns(child), func(column tenancy.Column) bool { return !isComplete[fmt.Sprint(child.OID, " ", column.Name)] })
 		switch hasLargeShare := childSize.RowCount > 0 && child.GetEstimatedRows() <= maxReadAmplification*childSize.RowCount; {
 		case child.Kind == tenancy.KindOwned && !child.HasManyPartitions() && child.GetEstimatedRows() <= smallTableRowCount:
 			plan.readsChildRanges = true

@@ -31,6 +31,8 @@ type closureScenario struct {
 	references, expected string
 }
 
+const visitorEntry = `- {from: uploads, column: model_id, to: none, when: {model_type: Visitor}}`
+
 var closureScenarios = map[string]closureScenario{
 	"reference rows in another order": {scenario{ddl: rolesDDL, rules: "roles: reference",
 		sourceSQL: `INSERT INTO roles VALUES (1, 'viewer', NULL), (2, 'admin', NULL); INSERT INTO members VALUES (1, 1), (2, 2)`,
@@ -60,11 +62,13 @@ var closureScenarios = map[string]closureScenario{
 	"immutable row references another": {scenario{rules: "roles: {kind: shared, immutable: true}, grants: {kind: shared, immutable: true}",
 		ddl: rolesDDL + `; CREATE TABLE grants (id int PRIMARY KEY, role int REFERENCES roles); CREATE TABLE uses (org int, used int REFERENCES grants)`}, "", ""},
 	"new polymorphic type": {scenario{rules: uploadsRule, ddl: uploadsDDL,
-		sourceSQL: `INSERT INTO stories VALUES (1, 1); INSERT INTO uploads VALUES ('Blog::Story', 1), ('Visitor', 1), (NULL, 1)`}, "", `model_type = "Blog::Story"`},
+		sourceSQL: `INSERT INTO stories VALUES (1, 1); INSERT INTO uploads VALUES ('Blog::Story', 1), ('Visitor', 1), (NULL, 1)`}, visitorEntry, `model_type = "Blog::Story"`},
+	"polymorphic type that names no table": {scenario{rules: uploadsRule, ddl: uploadsDDL,
+		sourceSQL: `INSERT INTO uploads VALUES ('Letter', 1), ('Visitor', 1), (NULL, 1)`}, "", `model_type = "Visitor"`},
 	"new polymorphic type in the middle of a large table": {scenario{rules: uploadsRule, ddl: uploadsDDL + `; ALTER TABLE uploads SET (fillfactor = 10, autovacuum_enabled = off)`,
 		sourceSQL: `INSERT INTO uploads SELECT CASE g WHEN 2500 THEN 'Story' ELSE 'Letter' END, 1, repeat('x', 700) FROM generate_series(1, 5000) g`}, "", `model_type = "Story"`},
 	"new polymorphic type in an index": {scenario{rules: uploadsRule, ddl: uploadsDDL + `; ALTER TABLE uploads ALTER model_type TYPE varchar COLLATE "C"; CREATE INDEX ON uploads (model_type, model_id)`,
-		sourceSQL: `INSERT INTO uploads VALUES ('Letter', 1), ('Story', 1), ('Visitor', 1), (NULL, 1)`}, "", `model_type = "Story"`},
+		sourceSQL: `INSERT INTO uploads VALUES ('Letter', 1), ('Story', 1), ('Visitor', 1), (NULL, 1)`}, visitorEntry, `model_type = "Story"`},
 	"new polymorphic type in a padded column": {scenario{rules: uploadsRule, ddl: uploadsDDL + `; ALTER TABLE uploads ALTER model_type TYPE char(9)`,
 		sourceSQL: `INSERT INTO uploads VALUES ('Letter', 1), ('Story', 1)`}, "", `model_type = "Story"`},
 	"built-in row is equal": {scenario{ddl: profilesDDL + `INSERT INTO profiles VALUES (1, NULL, 'built-in')`, sourceSQL: `INSERT INTO seats VALUES (1, 1, 1)`}, seatsEntry, ""},

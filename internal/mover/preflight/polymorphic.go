@@ -27,8 +27,8 @@ const (
 			SELECT next.* FROM found, LATERAL (SELECT @value@, @type@ FROM @table@ @alias@ WHERE @is_greater@ ORDER BY 1 LIMIT 1) next)
 		SELECT name FROM found`
 
-	// hasUnownedRowSQL is true if a row of type $1 has a key and no tenant.
-	hasUnownedRowSQL = `SELECT EXISTS (SELECT FROM @table@ @alias@ WHERE @type@ = $1 AND @key@ IS NOT NULL AND (@owner@) IS NULL)`
+	// hasUnownedRowSQL is true if a row of type $1 has a key that nothing declares, and no tenant.
+	hasUnownedRowSQL = `SELECT EXISTS (SELECT FROM @table@ @alias@ WHERE @type@ = $1 AND @is_undeclared@ AND (@owner@) IS NULL)`
 
 	scanTypesSQL = `SELECT DISTINCT @type@ FROM @table@ @alias@ WHERE @type@ IS NOT NULL AND @filter@`
 )
@@ -49,8 +49,7 @@ func (r *run) checkPolymorphicTypes(ctx context.Context) ([]*problem, error) {
 			return nil, fmt.Errorf("list the values of column %s of table %s: %w", key.TypeColumn.Name, key.Table.Name, err)
 		}
 		for _, typeName := range slices.Compact(slices.Sorted(slices.Values(typeNames))) {
-			implied := r.SourceSchema.FindUndeclaredType(key, typeName)
-			if implied == nil {
+			if key.IsTypeDeclared(typeName) {
 				continue
 			}
 			hasUnownedRow, err := r.hasUnownedRow(ctx, key, typeName)
@@ -58,23 +57,28 @@ func (r *run) checkPolymorphicTypes(ctx context.Context) ([]*problem, error) {
 				return nil, fmt.Errorf("search table %s for rows of type %q without a tenant: %w", key.Table.Name, typeName, err)
 			}
 			if hasUnownedRow {
-				problems = append(problems, newBlocker("reference",
-					fmt.Sprintf("table %s has rows with %s = %q, which no rule gives to the owner of their row of %s, so they would stay on cell %s", key.Table.Name, key.TypeColumn.Name, typeName, implied.Parent.Name, r.SourceName),
-					"to move the rows with the tenant, write under tables: `"+implied.FormatRuleWithType()+"`; or if they may stay, add under references: `"+implied.FormatEntry("dangling: true")+"`"))
+				problems = append(problems, r.describeUndeclaredType(key, typeName))
 			}
 		}
 		return problems, nil
 	})
 }
 
+func (r *run) describeUndeclaredType(key tenancy.PolymorphicKey, typeName string) *problem {
+	owner, rule, entry := "a tenant", "add a rule for the type to the table's any_of", key.FormatOpaqueEntry(typeName)
+	if implied := r.SourceSchema.GuessReference(key, typeName); implied != nil {
+		owner, rule, entry = "the owner of their row of "+implied.Parent.Name.String(), "write under tables: `"+implied.FormatRuleWithType()+"`", implied.FormatEntry("dangling: true")
+	}
+	return newBlocker("reference",
+		fmt.Sprintf("table %s has rows with %s = %q, which no rule gives to %s, so they would stay on cell %s", key.Table.Name, key.TypeColumn.Name, typeName, owner, r.SourceName),
+		"to move the rows with the tenant, "+rule+"; or if they may stay, add under references: `"+entry+"`")
+}
+
 // hasUnownedRow reports whether a row of typeName, which is a result of listTypes, has no tenant.
 func (r *run) hasUnownedRow(ctx context.Context, key tenancy.PolymorphicKey, typeName string) (exists bool, err error) {
-	if !key.HasOtherOwner() {
-		return true, nil
-	}
 	query := pg.FormatSQL(hasUnownedRowSQL, pg.Operands{
 		"table": key.Table.GetRelation(), "alias": rowAlias, "type": key.TypeColumn.GetText(rowAlias),
-		"key": key.Column.Qualify(rowAlias), "owner": key.Table.GetOwnerExpression(rowAlias),
+		"is_undeclared": key.GetUndeclaredPredicate(rowAlias), "owner": key.Table.GetOwnerExpression(rowAlias),
 	})
 	err = r.useSource(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, query, typeName).Scan(&exists) })
 	return exists, err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,8 +30,6 @@ const (
 	maxRecheckedChunkCount = 4
 	// backgroundDelayFactor times the duration of one background check is the delay before the next, if that exceeds closureValidity.
 	backgroundDelayFactor = 100
-	// maxKeysInPause bounds the referenced rows that the pause compares again. The last gate compares all.
-	maxKeysInPause = 2000
 )
 
 // closureGate keeps a cutover from breaking a reference. Each chunk is checked once, after its verification, and every
@@ -45,6 +42,8 @@ type closureGate struct {
 	// findings are those of the chunks whose checks have failed.
 	findings  atomic.Pointer[closure.Findings]
 	hasWarned atomic.Bool
+	// boundaryMutex is held during checkBoundaryWrites.
+	boundaryMutex sync.Mutex
 	// started is closed by start. A reverse job checks no chunk before a revert is requested.
 	started chan struct{}
 	start   func()
@@ -200,7 +199,7 @@ func (run *run) repeatChecks(ctx context.Context) error {
 	return nil
 }
 
-// checkClosure is a cutover gate. For a large tenant whose chunks have passed, it reads only rows without an owner.
+// checkClosure is a cutover gate. For a large tenant whose chunks have passed, it reads nothing.
 func (run *run) checkClosure(ctx context.Context) (*waitReason, error) {
 	gate := run.closure
 	if gate.isOutdated.Load() || time.Now().After(gate.validUntil) {
@@ -226,11 +225,7 @@ func (run *run) checkClosure(ctx context.Context) (*waitReason, error) {
 		return closureScanWait, nil
 	}
 	gate.validUntil = time.Time{}
-	if gate.roundViolation != nil || run.isRecheckedAtGate() {
-		return gate.roundViolation, nil
-	}
-	violations, err := gate.checker.Load().CheckUnownedRows(ctx)
-	return describeViolations(violations), err
+	return gate.roundViolation, nil
 }
 
 // delayRetry sets validUntil at the first call after the checks have failed.
@@ -246,8 +241,8 @@ func (gate *closureGate) delayRetry() {
 
 var changedRowWait = newWaitReason("another check of the tenant's references, because a referenced row has changed on one cell")
 
-func (gate *closureGate) compareReferencedRows(ctx context.Context, maxKeyCount int) (*waitReason, error) {
-	hasChanged, err := gate.checker.Load().HasChangedRows(ctx, maxKeyCount)
+func (gate *closureGate) compareReferencedRows(ctx context.Context, isCompared func(*tenancy.Table) bool) (*waitReason, error) {
+	hasChanged, err := gate.checker.Load().HasChangedRows(ctx, isCompared)
 	if err != nil || !hasChanged {
 		return nil, err
 	}
@@ -257,12 +252,12 @@ func (gate *closureGate) compareReferencedRows(ctx context.Context, maxKeyCount 
 
 // checkReferencedRows is the last cutover gate, since the other gates can be slow.
 func (run *run) checkReferencedRows(ctx context.Context) (*waitReason, error) {
-	return run.closure.compareReferencedRows(ctx, math.MaxInt)
+	return run.closure.compareReferencedRows(ctx, func(*tenancy.Table) bool { return true })
 }
 
-// checkReferencedRowsInPause is a drain check.
+// checkReferencedRowsInPause is a drain check. It leaves the large reference tables to checkBoundaryWritesInPause.
 func (run *run) checkReferencedRowsInPause(ctx context.Context) error {
-	reason, err := run.closure.compareReferencedRows(ctx, maxKeysInPause)
+	reason, err := run.closure.compareReferencedRows(ctx, func(table *tenancy.Table) bool { return table.Kind != tenancy.KindReference })
 	if reason == nil && !run.tracker.HaveChecksPassed() {
 		reason = closureScanWait
 	}

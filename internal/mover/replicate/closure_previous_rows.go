@@ -5,26 +5,27 @@ import (
 	"slices"
 
 	"github.com/cellshift/cellshift/internal/mover/closure"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // checkPreviousRows does the checks that need the target's rows with keys as they are before a round replaces them.
-// It returns the keys for checkNewKeys. A final round omits those, so that the pause has no further round trip.
-func (run *run) checkPreviousRows(ctx context.Context, snapshot pg.SnapshotID, keys keysByTable, isFinal bool) (newKeys keysByTable, err error) {
+// It returns the keys for checkNewKeys.
+func (run *run) checkPreviousRows(ctx context.Context, snapshot pg.SnapshotID, keys keysByTable) (newKeys keysByTable, err error) {
 	checker := run.closure.checker.Load()
 	violations, err := checker.CheckReplacedValues(ctx, snapshot, keys)
 	if err == nil {
 		err = run.repeatAffectedChecks(ctx, violations)
 	}
-	if err != nil || isFinal {
+	if err != nil {
 		return nil, err
 	}
 	return checker.ListNewKeys(ctx, keys)
 }
 
-func (run *run) checkNewKeys(ctx context.Context, snapshot pg.SnapshotID, keys keysByTable) error {
-	violations, err := run.closure.checker.Load().CheckNewKeys(ctx, snapshot, keys)
+func (run *run) checkNewKeys(ctx context.Context, snapshot pg.SnapshotID, keys keysByTable, replacement *transfer.Replacement) error {
+	violations, err := run.closure.checker.Load().CheckNewKeys(ctx, snapshot, keys, replacement.Wait)
 	if err != nil {
 		return err
 	}
@@ -38,7 +39,9 @@ func (run *run) repeatAffectedChecks(ctx context.Context, violations []closure.V
 	}
 	var tables []*tenancy.Table
 	for _, violation := range violations {
-		tables = append(tables, violation.Reference.Child, violation.Reference.Parent)
+		// A resident's reference is one of the target's schema.
+		schema := run.source.Catalog.Schema
+		tables = append(tables, schema.GetTable(violation.Reference.Child.Name), schema.GetTable(violation.Reference.Parent.Name))
 	}
 	run.closure.previousRowsViolation = describeViolations(violations)
 	if err := run.tracker.StopRecordingChecks(ctx, tables); err != nil {

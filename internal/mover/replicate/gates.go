@@ -46,6 +46,7 @@ var cutoverGates = []gate{
 	(*run).checkLogins,
 	(*run).checkGlobalTables,
 	(*run).checkPolymorphicTypes,
+	(*run).checkBoundaryWrites,
 	(*run).checkReferencedRows,
 }
 
@@ -57,4 +58,5 @@ var drainChecks = []runStep{
 	(*run).checkSequences,
 	(*run).checkDefinitionVersions,
 	(*run).checkReferencedRowsInPause,
+	(*run).checkBoundaryWritesInPause,
 }

@@ -247,7 +247,7 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 	if err != nil {
 		return 0, nil, err
 	}
-	newKeys, err := run.checkPreviousRows(ctx, snapshot, owned, result.priority == transfer.PriorityUrgent)
+	newKeys, err := run.checkPreviousRows(ctx, snapshot, owned)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -256,7 +256,7 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 	}
 	result.replacement = run.applier.StartReplacement(ctx, snapshot, result.batch.GetMarker().GetRecordSQL(run.Lease.Tenant), owned, result.priority)
 	var group errgroup.Group
-	group.Go(func() error { return run.checkNewKeys(ctx, snapshot, newKeys) })
+	group.Go(func() error { return run.checkNewKeys(ctx, snapshot, newKeys, result.replacement) })
 	copied = keysByTable{}
 	var mutex sync.Mutex
 	for table, changed := range shared {

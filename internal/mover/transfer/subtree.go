@@ -26,7 +26,7 @@ func (applier *Applier) ListChildren(ctx context.Context, snapshot *pg.Snapshot,
 	queries := newLookups()
 	for link, keys := range applier.groupParentKeys(changes) {
 		child := applier.Catalog.GetTable(link.Child.OID)
-		predicate := fmt.Sprintf("%s AND %s %s ANY ($1::text[]::%s[])", link.GetCondition(Alias), link.GetParentValue(Alias), link.ParentColumn.GetOperator("="), link.ParentColumn.GetBaseType())
+		predicate := link.GetKeysCondition(Alias, "$1::text[]::"+link.ParentColumn.GetBaseType()+"[]")
 		// The source's children are listed whoever owns them now.
 		child.queueListing(&queries.source, child.Source, predicate, visitExclusively, child.Source.getParentValues(link, keys))
 		child.queueListing(&queries.target, child.Target, predicate+" AND coalesce("+child.Target.getImportedPredicate()+", false)", visitExclusively, child.Target.getParentValues(link, keys))
@@ -140,7 +140,8 @@ func (side Side) getParentColumns() []tenancy.Column {
 // table that do not resolve to the tenant, because their parent is not on the target.
 func (side Side) GetOrphanSQL(link *tenancy.ParentLink) string {
 	parent := Side{Table: link.Parent, Tenant: side.Tenant}
-	return side.getFromSQL(fmt.Sprintf(`%s AND %s %s ANY (ARRAY(SELECT d.key::%s FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s AND NOT %s)) AND %s IS DISTINCT FROM %s AND %s`,
-		link.GetCondition(Alias), link.GetParentValue(Alias), link.ParentColumn.GetOperator("="), link.ParentColumn.GetBaseType(), parent.getLedgerPredicate("d"), pg.QuoteLiteral(link.ParentColumn.Name),
-		parent.getPresenceSQL(link.ParentColumn, "true"), side.GetOwnerExpression(Alias), pg.QuoteLiteral(side.Tenant), side.getImportedPredicate()))
+	keysSQL := fmt.Sprintf("ARRAY(SELECT d.key::%s FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s AND NOT %s)",
+		link.ParentColumn.GetBaseType(), parent.getLedgerPredicate("d"), pg.QuoteLiteral(link.ParentColumn.Name), parent.getPresenceSQL(link.ParentColumn, "true"))
+	return side.getFromSQL(fmt.Sprintf("%s AND %s IS DISTINCT FROM %s AND %s",
+		link.GetKeysCondition(Alias, keysSQL), side.GetOwnerExpression(Alias), pg.QuoteLiteral(side.Tenant), side.getImportedPredicate()))
 }

@@ -19,7 +19,7 @@ END
 -- guard_write_HASH
 -- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* 157390409 */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE
-    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[];
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; has_undeclared_type boolean;
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN
@@ -42,6 +42,10 @@ BEGIN
         new_key := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
         new_links := ARRAY[]::pg_catalog.text[];
         IF new_owner IS NULL THEN SELECT (COALESCE(CASE WHEN (((NEW."kind" = 'Plain'::pg_catalog.text)) AND CASE WHEN NEW."subject"::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN NEW."subject"::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN NEW."subject"::pg_catalog.text::bigint END END IS NOT NULL) THEN (SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM ONLY "public"."plain_column" AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) CASE WHEN NEW."subject"::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN NEW."subject"::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN NEW."subject"::pg_catalog.text::bigint END END) END, CASE WHEN (((NEW."kind" = 'Plain'::pg_catalog.text)) AND CASE WHEN NEW."subject"::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN NEW."subject"::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN NEW."subject"::pg_catalog.text::bigint END END IS NOT NULL) THEN (SELECT cellshift_detached.tenant FROM cellshift.detached_parent AS cellshift_detached WHERE cellshift_detached.relation = 'public.plain_column' AND cellshift_detached.key = ((CASE WHEN NEW."subject"::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN NEW."subject"::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN NEW."subject"::pg_catalog.text::bigint END END)::pg_catalog.text COLLATE pg_catalog."default") AND cellshift_detached.parent_column = 'id' AND EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = cellshift_detached.tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0) LIMIT 1) END, CASE WHEN (((NEW."kind" = 'Organization'::pg_catalog.text))) THEN NEW."org_id"::pg_catalog.text END)), (COALESCE(CASE WHEN (((NEW."kind" = 'Plain'::pg_catalog.text)) AND CASE WHEN NEW."subject"::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN NEW."subject"::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN NEW."subject"::pg_catalog.text::bigint END END IS NOT NULL) THEN NULLIF(COALESCE((SELECT COALESCE(NULL::pg_catalog.text, '') FROM ONLY "public"."plain_column" AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) CASE WHEN NEW."subject"::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN NEW."subject"::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN NEW."subject"::pg_catalog.text::bigint END END), 'absent'::pg_catalog.text), '') END, NULL::pg_catalog.text) IS NOT NULL) INTO new_owner, new_is_dangling; END IF;
+        IF new_owner IS NULL AND NOT new_is_dangling AND cellshift.has_assignments() THEN
+            needs_owner := true;
+            has_undeclared_type := ((NEW."subject" IS NOT NULL AND NEW."kind" IS NOT NULL AND ((((NEW."kind" = 'Plain'::pg_catalog.text))) IS NOT TRUE)) OR (NEW."org_id" IS NOT NULL AND NEW."kind" IS NOT NULL AND ((((NEW."kind" = 'Organization'::pg_catalog.text))) IS NOT TRUE)));
+        END IF;
     ELSE
         -- One statement can delete a parent and insert its key again, with another parent.
         successor := NULL::pg_catalog.text[];
@@ -66,6 +70,8 @@ END;
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}', 'false');
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
+    ELSIF needs_owner THEN
+        PERFORM cellshift.guard_unowned_row(root, new_key, has_undeclared_type);
     END IF;
 END
 

@@ -18,7 +18,7 @@ END
 -- guard_write_HASH
 -- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* -531932994 */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE
-    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[];
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; has_undeclared_type boolean;
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN
@@ -40,6 +40,10 @@ BEGIN
         new_key := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
         new_links := ARRAY[]::pg_catalog.text[];
         IF new_owner IS NULL THEN SELECT (NEW."org_id"::pg_catalog.text), false INTO new_owner, new_is_dangling; END IF;
+        IF new_owner IS NULL AND NOT new_is_dangling AND cellshift.has_assignments() THEN
+            needs_owner := true;
+            has_undeclared_type := NULL;
+        END IF;
     ELSE
         -- One statement can delete a parent and insert its key again, with another parent.
         successor := NULL::pg_catalog.text[];
@@ -50,6 +54,8 @@ BEGIN
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}', 'false');
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
+    ELSIF needs_owner THEN
+        PERFORM cellshift.guard_unowned_row(root, new_key, has_undeclared_type);
     END IF;
 END
 

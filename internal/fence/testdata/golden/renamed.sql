@@ -17,7 +17,7 @@ END
 -- guard_write_HASH
 -- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* 724941298 */ /* OID */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE
-    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[];
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; has_undeclared_type boolean;
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN
@@ -40,6 +40,10 @@ BEGIN
         new_key := ARRAY[NEW."id"::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
         new_links := ARRAY[]::pg_catalog.text[];
         IF new_owner IS NULL THEN SELECT (COALESCE((SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id"), CASE WHEN (NEW."owner_id" IS NOT NULL) THEN (SELECT cellshift_detached.tenant FROM cellshift.detached_parent AS cellshift_detached WHERE cellshift_detached.relation = 'public.renamed_parent' AND cellshift_detached.key = ((NEW."owner_id")::pg_catalog.text COLLATE pg_catalog."default") AND cellshift_detached.parent_column = 'id' AND EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = cellshift_detached.tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0) LIMIT 1) END)), (CASE WHEN (NEW."owner_id" IS NOT NULL) THEN NULLIF(COALESCE((SELECT COALESCE(NULL::pg_catalog.text, '') FROM (SELECT "id" AS "id", "org_id" AS "org_id", tableoid, ctid, xmax FROM ONLY "public"."new_parent") AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) NEW."owner_id"), 'absent'::pg_catalog.text), '') END IS NOT NULL) INTO new_owner, new_is_dangling; END IF;
+        IF new_owner IS NULL AND NOT new_is_dangling AND cellshift.has_assignments() THEN
+            needs_owner := true;
+            has_undeclared_type := NULL;
+        END IF;
     ELSE
         -- One statement can delete a parent and insert its key again, with another parent.
         successor := NULL::pg_catalog.text[];
@@ -64,6 +68,8 @@ END;
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}', 'false');
     IF fenced IS NOT NULL THEN
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
+    ELSIF needs_owner THEN
+        PERFORM cellshift.guard_unowned_row(root, new_key, has_undeclared_type);
     END IF;
 END
 

@@ -1,0 +1,95 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// boundaryTemplates are the templates that sql/boundary.sql and the check of a row without an owner read.
+type boundaryTemplates struct {
+	// CrossingColumns is a record of the columns that ReferencedOwners reads.
+	CrossingColumns string `json:"crossing_columns,omitempty"`
+	// ReferencedOwners is an array with the owner of each row that the row names through a result of ListCrossingReferences.
+	ReferencedOwners string `json:"referenced_owners,omitempty"`
+	// NeedsOwner is the result of Table.GetNeedsOwnerPredicate.
+	NeedsOwner string `json:"needs_owner,omitempty"`
+	// HasUndeclaredType is the result of Table.GetUndeclaredTypePredicate.
+	HasUndeclaredType string `json:"has_undeclared_type,omitempty"`
+}
+
+// addBoundary describes the writes that concern another tenant than the row's owner.
+func (definition *tableDefinition) addBoundary(table *tenancy.Table) {
+	const alias = "cellshift_referenced"
+	templates, compile := &definition.Templates, definition.Operands.Compile
+	var columns []tenancy.Column
+	references := tenancy.ListCrossingReferences(table.References)
+	for _, reference := range references {
+		columns = append(columns, reference.ListReadColumns()...)
+		definition.Referenced = appendAncestors(sliceutil.AppendDistinct(definition.Referenced, reference.Parent.OID), reference.Parent)
+	}
+	if len(references) > 0 {
+		templates.CrossingColumns = compile("ROW(" + formatList(columns, qualifyColumn) + ")")
+		templates.ReferencedOwners = compile("ARRAY[" + formatList(references, func(reference *tenancy.Reference) string {
+			return fmt.Sprintf(`(SELECT %s COLLATE "default" FROM %s AS %s WHERE %s LIMIT 1)`,
+				reference.Parent.GetOwnerTemplate(alias), reference.Parent.GetRelationTemplate(), alias, reference.GetJoinCondition(rowAlias, alias))
+		}) + "]")
+	}
+	for _, reference := range tenancy.ListCrossingReferences(table.ReferencedBy) {
+		columns = append(columns, reference.ParentColumns...)
+	}
+	if table.Kind == tenancy.KindOwned {
+		templates.NeedsOwner, templates.HasUndeclaredType = compile(table.GetNeedsOwnerPredicate(rowAlias)), compile(table.GetUndeclaredTypePredicate(rowAlias))
+	}
+	definition.addColumns(slices.Concat(columns, table.ListExemptionColumns())...)
+}
+
+// BoundaryCause says why the fence has recorded a write. sql/boundary.sql describes the values.
+type BoundaryCause string
+
+// The values of BoundaryCause.
+const (
+	CauseReferrer    BoundaryCause = "referrer"
+	CauseUnowned     BoundaryCause = "unowned"
+	CauseOwnChange   BoundaryCause = "own_change"
+	CauseOtherChange BoundaryCause = "other_change"
+)
+
+// BoundaryWrite is a committed write of a row that does not move with the moving tenant.
+type BoundaryWrite struct {
+	ID       BoundaryWriteID
+	Cause    BoundaryCause
+	TableOID uint32
+	// Key has the text of the row's key columns. If it is nil, the record stands for every row of the table.
+	Key []string
+}
+
+// BoundaryWriteID identifies a BoundaryWrite of one tenant.
+type BoundaryWriteID string
+
+// ListBoundaryWrites returns up to maxCount of the tenant's unchecked writes.
+func ListBoundaryWrites(ctx context.Context, querier pg.Querier, tenant domain.TenantKey, maxCount int) ([]BoundaryWrite, error) {
+	rows, _ := querier.Query(ctx, `SELECT id::text, cause, relation, array_replace(key, NULL, '') FROM cellshift.boundary_write
+		WHERE tenant = $1 ORDER BY tenant, boundary_write.id LIMIT $2`, tenant, maxCount) // CollectRows reports the error.
+	writes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[BoundaryWrite])
+	return writes, wrapError("list boundary writes", tenant, err)
+}
+
+// DeleteBoundaryWrites deletes the records of writes that a later snapshot has shown to be harmless.
+// It returns ErrSuperseded unless the cell has lease.
+func DeleteBoundaryWrites(ctx context.Context, conn *pgx.Conn, lease Lease, writes []BoundaryWrite) error {
+	ids := sliceutil.Map(writes, func(write BoundaryWrite) BoundaryWriteID { return write.ID })
+	// A lost commit only repeats the check.
+	return wrapError("delete boundary writes", lease.Tenant, executeSQL(ctx, conn, pg.FormatSQL(`SET LOCAL synchronous_commit = off;
+		SELECT cellshift.require_status(status, (epoch, generation) = (@epoch@, @generation@)) FROM cellshift.status WHERE tenant = @tenant@;
+		DELETE FROM cellshift.boundary_write WHERE tenant = @tenant@ AND id = ANY (@ids@::uuid[])`, pg.Operands{
+		"tenant": pg.QuoteLiteral(lease.Tenant), "epoch": formatInteger(lease.Epoch), "generation": formatInteger(lease.Generation), "ids": pg.QuoteArray(ids),
+	})))
+}

@@ -1,0 +1,96 @@
+package fence_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+const (
+	boundaryTables = `
+		CREATE TABLE fork (id int PRIMARY KEY, org_id bigint, note_id bigint REFERENCES note, n int); INSERT INTO fork VALUES (1, 2, 200);
+		CREATE TABLE export_job (id int PRIMARY KEY, note_id bigint REFERENCES note);
+		CREATE TABLE price (id int PRIMARY KEY, amount int); INSERT INTO price VALUES (1, 10);
+		CREATE TABLE upload (id int PRIMARY KEY, kind text, model bigint)`
+	boundaryRules = `
+  export_job: local
+  price: reference
+  upload: {any_of: [{parent: {column: model, table: note}, when: {kind: Note}}]}
+references: [{from: upload, column: model, to: none, when: {kind: Visitor}}]`
+
+	checkTenant1, checkTenant2 = "SELECT cellshift.check_owner('1');", "SELECT cellshift.check_owner('2');"
+)
+
+func (f *fixture) requireBoundaryWrites(sql, expected string) {
+	f.t.Helper()
+	f.execute(f.app, sql)
+	require.Equal(f.t, expected, f.queryText(f.admin,
+		"SELECT coalesce(string_agg(concat_ws(' ', tenant, cause, key), '; ' ORDER BY cause, key), '') FROM cellshift.boundary_write"), sql)
+	f.execute(f.admin, "DELETE FROM cellshift.boundary_write")
+}
+
+func TestWritesAtTheBoundaryAreRecorded(t *testing.T) {
+	t.Parallel()
+	for name, migration := range map[string]string{
+		"generated": "SELECT",
+		"unbound":   "DROP EVENT TRIGGER cellshift_ddl_command_end; ALTER TABLE note RENAME TO memo; ALTER TABLE price RENAME id TO number",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, boundaryTables, boundaryRules)
+			f.requireBoundaryWrites("INSERT INTO export_job VALUES (9, 100); UPDATE price SET amount = 11", "")
+			f.beginExport()
+			f.execute(f.admin, migration)
+
+			f.requireBoundaryWrites("INSERT INTO fork VALUES (2, 2, 100)", "1 referrer {2}")
+			f.requireBoundaryWrites("UPDATE fork SET note_id = 100 WHERE id = 1", "1 referrer {1}")
+			f.requireBoundaryWrites("INSERT INTO export_job VALUES (1, 100), (2, 200)", "1 referrer {1}")
+			f.requireBoundaryWrites("UPDATE fork SET n = 1; INSERT INTO fork VALUES (3, 1, 100), (4, 2, 200), (5, NULL, NULL); DELETE FROM fork WHERE id = 2", "")
+
+			f.requireBoundaryWrites(checkTenant1+"INSERT INTO fork VALUES (6, NULL, NULL)", "1 unowned {6}")
+			f.requireBoundaryWrites(checkTenant1+"UPDATE fork SET org_id = NULL WHERE id = 3", "1 unowned {3}")
+			f.requireBoundaryWrites("INSERT INTO upload VALUES (1, 'Fork', 1), (2, 'Note', 100), (3, 'Visitor', 1), (4, NULL, NULL)", "1 unowned {1}")
+			f.requireBoundaryWrites(checkTenant1+"INSERT INTO upload VALUES (5, 'Visitor', 1), (6, 'Note', 999)", "")
+			f.requireBoundaryWrites(checkTenant2+"INSERT INTO fork VALUES (7, NULL, NULL); INSERT INTO upload VALUES (7, 'Fork', 1)", "")
+
+			f.requireBoundaryWrites(checkTenant1+"UPDATE price SET amount = 12; INSERT INTO price VALUES (2, 1)", "1 own_change {1}; 1 own_change {2}")
+			f.requireBoundaryWrites(checkTenant2+"DELETE FROM price WHERE amount = 1", "1 other_change {2}")
+		})
+	}
+}
+
+func TestWritesAtTheBoundaryAreRefusedAfterTheSeal(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, boundaryTables, boundaryRules)
+	f.moveAway()
+	// The transaction has passed its guard before the seal.
+	const checked = "SELECT set_config('cellshift.checked_tenant', '1', true);"
+	f.requireRefused(fence.StateSealed, "INSERT INTO fork VALUES (2, 2, 100)", "INSERT INTO export_job VALUES (1, 100)",
+		checked+"INSERT INTO fork VALUES (2, NULL, NULL)", checked+"UPDATE price SET amount = 11")
+	f.requireBoundaryWrites(checkTenant2+"UPDATE price SET amount = 11; INSERT INTO fork VALUES (2, NULL, 200)", "")
+}
+
+func TestRecordedWriteWaitsForAFreeze(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, boundaryTables, boundaryRules)
+	f.beginExport()
+	frozen := f.freeze(1)
+	done := f.startBlockedSQL(f.app, "INSERT INTO fork VALUES (2, 2, 100)")
+	require.NoError(t, frozen.Seal(f.ctx, "cell-2"))
+	f.requireRefusal(<-done, fence.StateSealed)
+}
+
+func TestRecordStandsForItsTableAfterAChangeOfKey(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, boundaryTables, boundaryRules)
+	f.beginExport()
+	f.execute(f.app, "INSERT INTO fork VALUES (2, 2, 100, 5); UPDATE fork SET n = 4 WHERE id = 1; ALTER TABLE fork DROP CONSTRAINT fork_pkey, ADD PRIMARY KEY (n)")
+	f.install()
+	writes, err := fence.ListBoundaryWrites(f.ctx, f.admin, "1", 10)
+	require.NoError(t, err)
+	require.Len(t, writes, 1)
+	require.Nil(t, writes[0].Key)
+	require.ErrorIs(t, fence.DeleteBoundaryWrites(f.ctx, f.admin, fence.Lease{Tenant: "1", Epoch: 1, Generation: 99}, writes), fence.ErrSuperseded)
+}

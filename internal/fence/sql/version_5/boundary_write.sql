@@ -1,0 +1,11 @@
+-- The rows that do not move with a moving tenant, and whose write can make its cutover lose data or break a reference.
+-- No round reads such a row, so each cutover attempt checks these records inside its freeze. See boundary.sql.
+CREATE TABLE IF NOT EXISTS cellshift.boundary_write (
+    tenant text COLLATE "C" NOT NULL,
+    id uuid NOT NULL DEFAULT gen_random_uuid(),
+    cause text NOT NULL CHECK (cause IN ('referrer', 'unowned', 'own_change', 'other_change')),
+    relation oid NOT NULL,
+    -- NULL stands for every row of the table, whose key has changed since the write.
+    key text[],
+    PRIMARY KEY (tenant, id)
+);

@@ -1,0 +1,63 @@
+package tenancy
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cellshift/cellshift/internal/sliceutil"
+)
+
+// listExemptions returns the conditions under which the file says that a column of the table's rule leads to no tenant:
+// those of the column's entries with `to: none`, and of its conditional references that are no parent rule.
+func (table *Table) listExemptions() (exemptions []conditions) {
+	for _, rule := range table.alternatives {
+		exemptions = append(exemptions, rule.opaqueConditions...)
+	}
+	for _, reference := range table.References {
+		if reference.Link == nil && reference.IsConditional() &&
+			slices.ContainsFunc(table.alternatives, func(rule *alternative) bool { return slices.Contains(reference.Columns, rule.column) }) {
+			exemptions = append(exemptions, reference.conditions)
+		}
+	}
+	return exemptions
+}
+
+// ListExemptionColumns returns the columns that GetNeedsOwnerPredicate reads.
+func (table *Table) ListExemptionColumns() []Column {
+	return sliceutil.Map(slices.Concat(table.listExemptions()...), func(term condition) Column { return term.column })
+}
+
+// GetNeedsOwnerPredicate is false for a row of an owned table that may lack a tenant, and so stay on its cell. It is never NULL.
+// A shared row, with its descendants, has a tenant only once that references it.
+func (table *Table) GetNeedsOwnerPredicate(alias string) string {
+	if table.IsOwnedByAssignment() {
+		return "false"
+	}
+	return negateConditions(table.listExemptions(), alias)
+}
+
+func negateConditions(alternatives []conditions, alias string) string {
+	if len(alternatives) == 0 {
+		return "true"
+	}
+	return "(" + joinOr(sliceutil.Map(alternatives, func(current conditions) string { return current.getPredicate(alias) })...) + " IS NOT TRUE)"
+}
+
+// GetUndeclaredTypePredicate is true if the row has a polymorphic key of a type that the file does not mention. It is "" for a table without such a key.
+func (table *Table) GetUndeclaredTypePredicate(alias string) string {
+	keys := table.listPolymorphicKeys()
+	if len(keys) == 0 {
+		return ""
+	}
+	return joinOr(sliceutil.Map(keys, func(key PolymorphicKey) string { return key.GetUndeclaredPredicate(alias) })...)
+}
+
+// FormatUnownedEntry returns the item of `references` under which any row of the table may lack a tenant.
+func (table *Table) FormatUnownedEntry() string {
+	return table.formatOpaqueEntry(table.alternatives[0].column, nil)
+}
+
+func (table *Table) formatOpaqueEntry(column Column, when conditions) string {
+	fields := []string{"from: " + FormatScalar(table.Name.String()), "column: " + FormatColumn(column.Name), "to: " + noTable}
+	return "- {" + strings.Join(append(fields, when.formatFields()...), ", ") + "}"
+}
