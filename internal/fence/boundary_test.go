@@ -69,7 +69,8 @@ func TestWritesAtTheBoundaryAreRefusedAfterTheSeal(t *testing.T) {
 	const checked = "SELECT set_config('cellshift.checked_tenant', '1', true);"
 	f.requireRefused(fence.StateSealed, "INSERT INTO fork VALUES (2, 2, 100)", "INSERT INTO export_job VALUES (1, 100)",
 		checked+"INSERT INTO fork VALUES (2, NULL, NULL)", checked+"UPDATE price SET amount = 11")
-	f.requireBoundaryWrites(checkTenant2+"UPDATE price SET amount = 11; INSERT INTO fork VALUES (2, NULL, 200)", "")
+	// The attempt can still be aborted, so the neighbour's change is recorded.
+	f.requireBoundaryWrites(checkTenant2+"UPDATE price SET amount = 11; INSERT INTO fork VALUES (2, NULL, 200)", "1 other_change {1}")
 }
 
 func TestRecordedWriteWaitsForAFreeze(t *testing.T) {

@@ -138,8 +138,11 @@ func (checker *Checker) checkOtherChanges(ctx context.Context, rows writtenRows,
 	if rows.keys, err = checker.listDifferentKeys(ctx, rows, rows.table.Columns); err != nil || len(rows.keys) == 0 {
 		return err
 	}
+	// The resolved keys would hide a change on the target.
+	uncached := &Checker{Tenant: checker.Tenant, Source: checker.Source, Target: checker.Target, Mapping: checker.Mapping}
+	uncached.resolved.clear()
 	for group := range slices.Chunk(references, statementsPerScript) {
-		err := checker.checkSelections(ctx, "", sliceutil.Map(group, func(reference *tenancy.Reference) selection {
+		err := uncached.checkSelections(ctx, "", sliceutil.Map(group, func(reference *tenancy.Reference) selection {
 			return checker.selectReferrers(reference, "SELECT "+alias+".* "+rows.getFromSQL(rows.table))
 		}), findings)
 		if err != nil {
