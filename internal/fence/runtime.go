@@ -167,7 +167,9 @@ func installRuntime(ctx context.Context, conn *pgx.Conn) error {
 	}
 	block := fmt.Sprintf(readSQL("install"), pg.QuoteLiteral(tablesSQL), pg.QuoteLiteral(runtimeSQL),
 		formatVersion, pg.QuoteLiteral(runtimeDigest), pg.QuoteLiteral(Publication))
-	if err := ExecuteDDL(ctx, conn, "DO "+pg.QuoteLiteral(block)); err != nil {
+	// The second script also waits for the readers of tables that do not change, so the attempts alternate.
+	sql := "DO " + pg.QuoteLiteral(block)
+	if err := executeAlternatingDDL(ctx, conn, []string{sql, readSQL("upgrade_locks") + sql}, nil); err != nil {
 		return fmt.Errorf("create schema cellshift: %w", err)
 	}
 	return enableAdmissions(ctx, conn)
@@ -177,13 +179,18 @@ func installRuntime(ctx context.Context, conn *pgx.Conn) error {
 // unavailable. The commit is asynchronous; flushLog makes a series of them durable. If sql locks the
 // application's tables, relations has their OIDs, and their autovacuum is cancelled.
 func ExecuteDDL(ctx context.Context, conn *pgx.Conn, sql string, relations ...uint32) error {
-	script := fmt.Sprintf("SET LOCAL synchronous_commit = off; SET LOCAL search_path = pg_catalog, pg_temp; SELECT %s; %s; SET LOCAL lock_timeout = %d; %s",
-		skipEventTriggersSQL, installationLockSQL, ddlLockTimeout.Milliseconds(), sql)
+	return executeAlternatingDDL(ctx, conn, []string{sql}, relations)
+}
+
+// executeAlternatingDDL is ExecuteDDL with the next of scripts in each attempt.
+func executeAlternatingDDL(ctx context.Context, conn *pgx.Conn, scripts []string, relations []uint32) error {
+	prefix := fmt.Sprintf("SET LOCAL synchronous_commit = off; SET LOCAL search_path = pg_catalog, pg_temp; SELECT %s; %s; SET LOCAL lock_timeout = %d; ",
+		skipEventTriggersSQL, installationLockSQL, ddlLockTimeout.Milliseconds())
 	deadline := time.Now().Add(ddlRetryTimeout)
 	for retryIndex := 0; ; retryIndex++ {
 		autovacuumLock, err := formatAutovacuumLock(ctx, conn, relations)
 		if err == nil {
-			err = executeSQL(ctx, conn, autovacuumLock+script)
+			err = executeSQL(ctx, conn, autovacuumLock+prefix+scripts[retryIndex%len(scripts)])
 		}
 		if !pg.HasCode(err, pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected) {
 			return err
