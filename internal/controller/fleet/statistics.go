@@ -59,8 +59,8 @@ type cachedEstimates struct {
 	byTenant map[domain.TenantKey]Estimate
 }
 
-// EstimateTenants samples each owned table of a cell. A tenant's size is its share of the sampled bytes. Its
-// write rate is its share of the rows written in the last minute, which counts a frequently updated row once.
+// EstimateTenants samples each owned table of a cell. A tenant's size is that of its rows and their part of the indexes, without free space. Its
+// write rate is its share of the rows written in the last minute, which counts a frequently updated row once, and a copied row for no tenant.
 // The caller must not modify the result.
 func (f *Fleet) EstimateTenants(ctx context.Context, name string) (map[domain.TenantKey]Estimate, error) {
 	f.mutex.Lock()
@@ -107,27 +107,32 @@ func (f *Fleet) EstimateTenants(ctx context.Context, name string) (map[domain.Te
 
 // sampleTable adds one table to estimates, with the count of recently written rows as WritesPerSecond.
 func sampleTable(ctx context.Context, s session, table *tenancy.Table, recentTransactions int64, estimates map[domain.TenantKey]Estimate) error {
-	var pageCount, totalBytes float64
+	var pageCount, indexFactor float64
 	if err := s.QueryRow(ctx, `
-		SELECT coalesce(sum(pg_relation_size(relid)), 0) / current_setting('block_size')::float8, coalesce(sum(pg_total_relation_size(relid)), 0)::float8
-		FROM (SELECT relid FROM pg_partition_tree($1::oid) UNION SELECT $1::oid) AS relation`, table.OID).Scan(&pageCount, &totalBytes); err != nil || pageCount == 0 {
+		SELECT coalesce(sum(pg_relation_size(relid)), 0) / current_setting('block_size')::float8,
+			coalesce(sum(pg_total_relation_size(relid)) / nullif(sum(pg_table_size(relid)), 0), 1)::float8
+		FROM (SELECT relid FROM pg_partition_tree($1::oid) UNION SELECT $1::oid) AS relation`, table.OID).Scan(&pageCount, &indexFactor); err != nil || pageCount == 0 {
 		return err
 	}
 	fraction := min(1, samplePages/pageCount)
 	rows, _ := s.Query(ctx, pg.FormatSQL(`
-		SELECT coalesce(@owner@, ''), count(*)::float8, (count(*) FILTER (WHERE age(sampled.xmin) <= $2::bigint))::float8,
-			(sum(@row_size@) / sum(sum(@row_size@)) OVER ())::float8
-		FROM @table@ sampled TABLESAMPLE SYSTEM ($1) GROUP BY 1`, pg.Operands{
+		SELECT sampled_row.tenant, count(*)::float8, (count(*) FILTER (WHERE row_age <= $2::bigint))::float8,
+			(count(*) FILTER (WHERE row_age <= $2::bigint AND (state = 'importing' OR epoch > 1 AND row_age > age(ownership.xmin))))::float8, sum(row_size)::float8
+		FROM (SELECT coalesce(@owner@, ''), age(sampled.xmin), @row_size@ FROM @table@ sampled TABLESAMPLE SYSTEM ($1)) AS sampled_row(tenant, row_age, row_size)
+		LEFT JOIN cellshift.ownership ON ownership.tenant = sampled_row.tenant COLLATE "C" GROUP BY 1`, pg.Operands{
 		"owner": table.GetOwnerExpression("sampled"), "row_size": getRowSizeExpression(table), "table": table.GetRelation(),
 	}), 100*fraction, recentTransactions)
 	var key domain.TenantKey
-	var rowCount, recentCount, share float64
-	_, err := pgx.ForEachRow(rows, []any{&key, &rowCount, &recentCount, &share}, func() error {
+	var rowCount, recentCount, copiedCount, byteCount float64
+	_, err := pgx.ForEachRow(rows, []any{&key, &rowCount, &recentCount, &copiedCount, &byteCount}, func() error {
 		estimate := estimates[key]
 		estimates[key] = Estimate{
-			Rows: estimate.Rows + rowCount/fraction, SizeBytes: estimate.SizeBytes + share*totalBytes,
-			WritesPerSecond: estimate.WritesPerSecond + recentCount/fraction,
+			Rows: estimate.Rows + rowCount/fraction, SizeBytes: estimate.SizeBytes + byteCount/fraction*indexFactor,
+			WritesPerSecond: estimate.WritesPerSecond + (recentCount-copiedCount)/fraction,
 		}
+		unowned := estimates[""]
+		unowned.WritesPerSecond += copiedCount / fraction
+		estimates[""] = unowned
 		return nil
 	})
 	return err
