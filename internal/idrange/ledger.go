@@ -24,6 +24,9 @@ const (
 	// wideGapFactor sizes the gap below the shares, into which remap shifts existing IDs.
 	wideGapFactor = 16
 
+	// minOrderedSpace is half of the int4 range.
+	minOrderedSpace = 1 << 30
+
 	narrowGapDivisor      = 32
 	minNarrowShareDivisor = 256
 	maxShareDivisor       = 8
@@ -218,9 +221,9 @@ func (e *ledgerEntry) isWide(state *sequence) bool {
 	return e.getRemaining(state) > minWideSpace
 }
 
-// canPreserveOrder also admits an int8 sequence with an inferred limit, for the first quarter of that range.
+// canPreserveOrder also admits an int4 sequence, or an int8 one with an inferred limit, for the first quarter of that range.
 func (e *ledgerEntry) canPreserveOrder(state *sequence) bool {
-	return getDistance(e.High, state.limit) > minWideSpace &&
+	return getDistance(e.High, state.limit) > minOrderedSpace &&
 		(e.isWide(state) || e.getRemaining(state) > getDistance(state.start, e.getLimit(state))/4*3)
 }
 
