@@ -56,6 +56,9 @@ func FindConflicts(ctx context.Context, home Member, replicas []Member, prefersH
 		}
 		for _, index := range table.UniqueIndexes {
 			conflict, err := findIndexConflict(ctx, table, index, append(joining, home), prefersHome)
+			if err == nil && conflict == "" {
+				conflict, err = findOperatorConflict(ctx, table, index, append(joining, home))
+			}
 			if err != nil {
 				return fmt.Errorf("compare global table %s: %w", table.Name, err)
 			}
@@ -205,7 +208,18 @@ func getUniqueValuesSQL(member Member, table *tenancy.Table, index tenancy.Uniqu
 			return !exists
 		})
 	})
-	key := formatArray(sliceutil.Map(table.Key, func(column tenancy.Column) string { return qualifyColumn(column.Name) }))
+	return pg.FormatSQL(`SELECT decode(md5(convert_to(@value@, 'UTF8')), 'hex'), @key@, decode(md5(convert_to(@row@, 'UTF8')), 'hex') FROM @rows@`, pg.Operands{
+		"value": formatArray(index.Expressions), "rows": getIndexedRowsSQL(member, table, index), "key": formatKey(table),
+		"row": formatArray(sliceutil.Map(columns, func(column tenancy.Column) string { return qualifyColumn(column.Name) })),
+	})
+}
+
+func formatKey(table *tenancy.Table) string {
+	return formatArray(sliceutil.Map(table.Key, func(column tenancy.Column) string { return qualifyColumn(column.Name) }))
+}
+
+// getIndexedRowsSQL returns a FROM item, with its WHERE clause, for member's own rows that can violate index.
+func getIndexedRowsSQL(member Member, table *tenancy.Table, index tenancy.UniqueIndex) string {
 	conditions := []string{"true"}
 	if index.Predicate != "" {
 		conditions = append(conditions, "("+index.Predicate+")")
@@ -215,11 +229,7 @@ func getUniqueValuesSQL(member Member, table *tenancy.Table, index tenancy.Uniqu
 	}
 	// On a replica, the rows that a move has copied from the home do not count.
 	if member.HasFence {
-		conditions = append(conditions, "NOT EXISTS (SELECT FROM "+getCopiesSQL(table.OID)+" WHERE copies.key::text COLLATE \"C\" = "+key+")")
+		conditions = append(conditions, "NOT EXISTS (SELECT FROM "+getCopiesSQL(member.Schema.GetTable(table.Name).OID)+" WHERE copies.key::text COLLATE \"C\" = "+formatKey(table)+")")
 	}
-	return pg.FormatSQL(`SELECT decode(md5(convert_to(@value@, 'UTF8')), 'hex'), @key@, decode(md5(convert_to(@row@, 'UTF8')), 'hex') FROM @relation@ cellshift_row WHERE @conditions@`, pg.Operands{
-		"value": formatArray(index.Expressions), "relation": table.GetRelation(), "conditions": strings.Join(conditions, " AND "),
-		"key": key,
-		"row": formatArray(sliceutil.Map(columns, func(column tenancy.Column) string { return qualifyColumn(column.Name) })),
-	})
+	return table.GetRelation() + " cellshift_row WHERE " + strings.Join(conditions, " AND ")
 }

@@ -81,16 +81,21 @@ func (barrier *Barrier) ExemptCopy(ctx context.Context, source, target *pgx.Conn
 		return fmt.Errorf("tenant %s has the state %q on the source, expected exporting", lease.Tenant, state)
 	}
 	// This fails if the session has ended, and with it the lock.
-	if err := barrier.source.Ping(ctx); err != nil {
+	if err := barrier.source.executeSQL(ctx, "SELECT"); err != nil {
 		return err
 	}
-	_, err := target.Exec(ctx, `INSERT INTO cellshift.global_exempt_copy SELECT $1::text FROM cellshift.check_lease($1, $2, $3) ON CONFLICT DO NOTHING`, lease.Tenant, lease.Epoch, lease.Generation)
-	return err
+	// An insertion that the network delays is never committed, and RevokeExemption waits for one whose commit is delayed.
+	return pgx.BeginTxFunc(ctx, target, pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '3s'"}, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `INSERT INTO cellshift.global_exempt_copy SELECT $1::text FROM cellshift.check_lease($1, $2, $3) ON CONFLICT DO NOTHING`, lease.Tenant, lease.Epoch, lease.Generation)
+		return err
+	})
 }
 
 // RevokeExemption must follow OpenBarrier, and precede the attempt.
 func RevokeExemption(ctx context.Context, target pg.Querier, tenant domain.TenantKey) error {
-	_, err := target.Exec(ctx, `WITH revoked AS (DELETE FROM cellshift.global_exempt_copy WHERE tenant = $1) SELECT set_config('synchronous_commit', 'on', true)`, tenant)
+	// Only an insertion waits for an uncommitted one.
+	_, err := target.Exec(ctx, pg.FormatSQL(`INSERT INTO cellshift.global_exempt_copy VALUES (@tenant@) ON CONFLICT DO NOTHING;
+		DELETE FROM cellshift.global_exempt_copy WHERE tenant = @tenant@; SELECT set_config('synchronous_commit', 'on', true)`, pg.Operands{"tenant": pg.QuoteLiteral(tenant)}))
 	if err != nil {
 		return fmt.Errorf("let the deletions of global rows reach the copy of tenant %s: %w", tenant, err)
 	}

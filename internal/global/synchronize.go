@@ -228,6 +228,9 @@ func (batch *batch) writeReplica(ctx context.Context) error {
 	if err := batch.checkHomeStorage(ctx); err != nil {
 		return err
 	}
+	if err := batch.copySequences(ctx); err != nil {
+		return fmt.Errorf("copy the positions of the global tables' sequences: %w", err)
+	}
 	if err := batch.recordPosition(ctx); err != nil {
 		return fmt.Errorf("record the position of the global tables: %w", err)
 	}

@@ -128,6 +128,9 @@ func (d isolatedDatabase) buildDatabase(ctx context.Context, stagingName string)
 	if err := refreshViews(ctx, d.template, staging.AdminDSN); err != nil {
 		return err
 	}
+	if err := deleteGlobalRows(ctx, d.source.Schema, staging.RoleDSN); err != nil {
+		return err
+	}
 	if err := copyDatabaseProperties(ctx, d.template, stagingName); err != nil {
 		return err
 	}

@@ -9,15 +9,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/global"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// listUnownedTablesSQL returns the tables without a fence trigger, which are the reference and
+// listUnownedTablesSQL returns the tables without a fence trigger, which are the reference, global and
 // local ones, with their columns and a filter that omits rows which reference a fenced table.
 const listUnownedTablesSQL = `
 WITH fenced AS MATERIALIZED (
     SELECT DISTINCT COALESCE(pg_partition_root(t.tgrelid), t.tgrelid)::oid AS oid
-    FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid WHERE p.pronamespace = 'cellshift'::regnamespace
+    FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid WHERE p.pronamespace = 'cellshift'::regnamespace AND NOT starts_with(p.proname, 'global_trigger_')
 )
 SELECT format('%I.%I', n.nspname, c.relname),
        columns.names,
@@ -44,7 +46,7 @@ type rowSelection struct {
 	Name, Columns, From string
 }
 
-// copyUnownedRows copies the rows of reference and local tables, under one snapshot.
+// copyUnownedRows copies the rows of reference, global and local tables, under one snapshot.
 func copyUnownedRows(ctx context.Context, from, to domain.DSN) error {
 	return useCopySessions(ctx, from, to, func(template, writer *pgx.Conn) error {
 		rows, _ := template.Query(ctx, listUnownedTablesSQL)
@@ -60,6 +62,24 @@ func copyUnownedRows(ctx context.Context, from, to domain.DSN) error {
 		}
 		return nil
 	})
+}
+
+// deleteGlobalRows leaves the global tables to their first synchronization, which would take an outdated copy for a conflict.
+// They were copied only for the foreign keys and the materialized views.
+func deleteGlobalRows(ctx context.Context, schema *tenancy.Schema, to domain.DSN) error {
+	script := "SET session_replication_role = replica;"
+	for _, table := range global.ListTables(schema) {
+		script += "DELETE FROM " + table.GetRelation() + ";"
+	}
+	writer, err := pg.Connect(ctx, to)
+	if err != nil {
+		return err
+	}
+	defer pg.Close(writer)
+	if _, err := writer.Exec(ctx, script); err != nil {
+		return fmt.Errorf("empty the global tables: %w", err)
+	}
+	return nil
 }
 
 func copySequenceValues(ctx context.Context, template, writer *pgx.Conn) error {

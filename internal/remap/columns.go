@@ -32,7 +32,7 @@ type edge struct {
 	reference *tenancy.Reference
 }
 
-// columnGraph holds the references of the tables that a move copies.
+// columnGraph holds the references of the tables that a move copies, and of the global tables.
 type columnGraph struct {
 	schema *tenancy.Schema
 	edges  map[columnID][]edge
@@ -41,7 +41,7 @@ type columnGraph struct {
 func newColumnGraph(schema *tenancy.Schema) columnGraph {
 	graph := columnGraph{schema, map[columnID][]edge{}}
 	for _, table := range schema.Tables {
-		if table.Kind != tenancy.KindOwned && table.Kind != tenancy.KindShared {
+		if table.Kind != tenancy.KindOwned && table.Kind != tenancy.KindShared && table.Kind != tenancy.KindGlobal {
 			continue
 		}
 		for _, reference := range table.References {
@@ -119,6 +119,8 @@ func (g columnGraph) addDependency(mapping *Mapping, origin columnID, current ed
 	switch {
 	case current.table.Kind == tenancy.KindShared:
 		return "belongs to a shared table, whose rows must be equal on all cells"
+	case current.table.Kind == tenancy.KindGlobal:
+		return "belongs to a global table, whose rows must be equal on all cells"
 	case current.column.Generated:
 		return "is a generated column"
 	case slices.ContainsFunc(current.table.Key, func(column tenancy.Column) bool { return column.Generated }):

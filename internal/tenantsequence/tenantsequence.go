@@ -25,7 +25,7 @@ const definitionsSQL = `
 SELECT format('%I.%I', nspname, relname), nspname,
        format('AS %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %s', seqtypid::regtype, seqincrement, seqmin, seqmax, seqstart, seqcache,
            CASE WHEN seqcycle THEN 'CYCLE' ELSE 'NO CYCLE' END),
-       owner.rolname, owner.rolsuper,
+       owner.rolname, owner.rolsuper, seqcycle,
        ARRAY(SELECT DISTINCT privilege_type || ' ' || coalesce(quote_ident(role.rolname), 'PUBLIC') COLLATE "C"
              FROM aclexplode(relacl) LEFT JOIN pg_roles role ON role.oid = grantee
              WHERE grantee <> relowner AND (role.rolsuper OR role.rolname = current_user OR starts_with(role.rolname, 'cellshift_cell_')) IS NOT TRUE ORDER BY 1)
@@ -40,7 +40,7 @@ WHERE ` + tenancy.IsStandaloneSequenceSQL
 type definition struct {
 	// Name is qualified and quoted.
 	Name, Schema, Options, Owner string
-	IsOwnerSuperuser             bool
+	IsOwnerSuperuser, Cycles     bool
 	// Grants has a privilege and its quoted grantee, separated by a space.
 	Grants []string
 }
@@ -120,6 +120,12 @@ func (move Move) CreatePlan(ctx context.Context) (Plan, error) {
 			actual = targetDefinitions[index]
 		}
 		plan.Names = append(plan.Names, expected.Name)
+		if expected.Cycles {
+			plan.Questions = append(plan.Questions, tenancy.OpenQuestion{
+				Description: fmt.Sprintf("the tenant's sequence %s has CYCLE, so a cutover cannot stop it on cell %s, where it would repeat the new owner's values", expected.Name, move.SourceName),
+				Remedy:      fmt.Sprintf("run on cell %s: `ALTER SEQUENCE %s NO CYCLE`", move.SourceName, expected.Name),
+			})
+		}
 		if err := move.addStatements(ctx, &plan, expected, actual); err != nil {
 			return Plan{}, err
 		}

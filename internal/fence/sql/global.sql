@@ -82,6 +82,19 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.is_global_replicator() RETURNS boolean
 LANGUAGE sql STABLE RETURN CASE WHEN current_setting('cellshift.global_replicator', true) = 'on' THEN cellshift.is_mover_session() ELSE false END;
 
+-- The sequences that supply the columns of root. One that also supplies a tenants' table is omitted: each cell issues from its own share of it.
+CREATE OR REPLACE FUNCTION cellshift.list_global_sequences(root regclass) RETURNS TABLE (sequence_oid oid, column_number integer)
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+BEGIN
+    RETURN QUERY SELECT seqrelid, used.column_number FROM (
+        SELECT objid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = root AND refobjsubid > 0
+        UNION SELECT refobjid, adnum FROM pg_attrdef JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
+        WHERE adrelid = root AND refclassid = 'pg_class'::regclass
+    ) AS used(relation, column_number) JOIN pg_sequence ON seqrelid = used.relation
+    WHERE NOT EXISTS (SELECT FROM pg_depend JOIN pg_attrdef ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid JOIN cellshift.fenced_table ON fenced_table.relation = adrelid
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid AND adrelid <> root AND NOT definition ? 'is_local' OFFSET 0);
+END $$;
+
 -- Makes each ascending sequence of root continue above its column's values.
 CREATE OR REPLACE FUNCTION cellshift.advance_global_sequences(root regclass) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -91,11 +104,8 @@ BEGIN
     FOR statement IN
         SELECT format('SELECT setval(%1$s, least(max(%2$I), %3$s)) FROM %4$s HAVING max(%2$I) > coalesce(pg_sequence_last_value(%1$s), %5$s - 1)',
             seqrelid, attname, seqmax, root, seqstart)
-        FROM pg_attribute JOIN pg_sequence ON seqincrement > 0 AND seqrelid IN (
-            SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
-            UNION SELECT refobjid FROM pg_attrdef JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid
-            WHERE (adrelid, adnum) = (attrelid, attnum) AND refclassid = 'pg_class'::regclass)
-        WHERE attrelid = root AND atttypid IN ('smallint'::regtype, 'integer'::regtype, 'bigint'::regtype)
+        FROM cellshift.list_global_sequences(root) JOIN pg_sequence ON seqrelid = sequence_oid JOIN pg_attribute ON (attrelid, attnum) = (root, column_number)
+        WHERE seqincrement > 0 AND atttypid IN ('smallint'::regtype, 'integer'::regtype, 'bigint'::regtype)
     LOOP
         EXECUTE statement;
     END LOOP;
@@ -260,6 +270,9 @@ BEGIN
         start_cycle := cellshift.get_global_cycle();
         WHILE NOT cellshift.poll_global_cycle(start_cycle, start_time) LOOP END LOOP;
     END IF;
+    -- A cutover makes the new owner only as current as this cell was at the seal.
+    PERFORM cellshift.check_owner(tenant_key) FROM current_setting('cellshift.checked_tenant', true) AS tenant_key
+    WHERE tenant_key <> '' AND tenant_key = current_setting('cellshift.tenant', true);
 END $$;
 
 -- Changes when rows of root can have changed without an entry in the log. It is NULL while the table's triggers are incomplete.

@@ -36,7 +36,7 @@ func (r *run) checkRemap(ctx context.Context) ([]*problem, error) {
 	return problems, nil
 }
 
-// checkUndeclaredColumns refuses a shift while a moved column may hold shifted keys, by its name, and would not be shifted itself.
+// checkUndeclaredColumns refuses a shift while a moved or global column may hold shifted keys, by its name, and would not be shifted itself.
 // Such a value would name another tenant's row on the target.
 func (r *run) checkUndeclaredColumns() (problems []*problem) {
 	if r.mapping == nil {
@@ -46,7 +46,7 @@ func (r *run) checkUndeclaredColumns() (problems []*problem) {
 		table, column := undeclared.Table, undeclared.Column
 		index := slices.IndexFunc(undeclared.Candidates, func(parent *tenancy.Table) bool { return r.mapping.IsShifted(parent.Name, parent.Key[0]) })
 		isSuspect := index >= 0 || len(undeclared.Candidates) == 0 && undeclared.HoldsIntegers()
-		if !isSuspect || !isMoved(table) || r.mapping.IsShifted(table.Name, column) {
+		if !isSuspect || !isMoved(table) && table.Kind != tenancy.KindGlobal || r.mapping.IsShifted(table.Name, column) {
 			continue
 		}
 		remedy := "if it holds no key of a table, add under references: `" + undeclared.FormatEntry(nil) + "`"
