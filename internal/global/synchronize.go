@@ -201,9 +201,15 @@ func (batch *batch) readLog(ctx context.Context) (err error) {
 
 func (table *table) addEntry(added entry) {
 	table.operations[added.Key] += added.Operation
-	if first, exists := table.tombstones[added.Key]; added.IsTombstone && (!exists || added.DeletionNumber < first.DeletionNumber) {
-		table.tombstones[added.Key] = added
+	if !added.IsTombstone {
+		return
 	}
+	if first, exists := table.tombstones[added.Key]; exists && first.DeletionNumber <= added.DeletionNumber {
+		table.laterTombstones, added = append(table.laterTombstones, added), first
+	} else if exists {
+		table.laterTombstones = append(table.laterTombstones, first)
+	}
+	table.tombstones[added.Key] = added
 }
 
 func (batch *batch) readEntries(ctx context.Context, fromSQL string, arguments ...any) ([]entry, error) {

@@ -89,6 +89,8 @@ type table struct {
 	changed map[rowKey]bool
 	// tombstones has the first unapplied deletion of those whose referential actions must run.
 	tombstones map[rowKey]entry
+	// laterTombstones has the other deletions of those keys.
+	laterTombstones []entry
 	// lostDeletions has the keys whose deletion the replica has applied, and the home has lost.
 	lostDeletions map[rowKey]bool
 	// operations has the letters of each key's log entries that the replica has not applied.

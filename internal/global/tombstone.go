@@ -42,15 +42,6 @@ func (batch *batch) applyTombstones(ctx context.Context, deleting []*table) erro
 	if err := batch.runReferentialActions(ctx, deleting, repeatsStatements); err != nil {
 		return fmt.Errorf("run the referential actions of deleted global rows: %w", err)
 	}
-	for _, current := range deleting {
-		kept, err := queryTexts(ctx, batch.replica, current.selectByReference(current.replica, parentAlias, "true"), slices.Sorted(maps.Keys(current.tombstones)))
-		if err != nil {
-			return err
-		}
-		if len(kept) > 0 {
-			return newConflictError(kept, "a trigger on global table %s skips the deletion of rows that the home has deleted; remove its cause on cell %s", current.replica.Name, batch.Replica.Name)
-		}
-	}
 	return nil
 }
 
@@ -60,8 +51,7 @@ func (batch *batch) writeEarlierChanges(ctx context.Context, current *table) err
 		if err := batch.tryUpdateRows(ctx, view, rows); err != nil {
 			return err
 		}
-		_, err := batch.tryWriteRows(ctx, rows, func(page []rowText) error { return batch.insertRows(ctx, view, page) })
-		return err
+		return batch.tryInsertRows(ctx, view, rows)
 	}
 	if err := current.visitOldRows(slices.Collect(maps.Values(current.tombstones)), write); err != nil {
 		return err
@@ -69,36 +59,82 @@ func (batch *batch) writeEarlierChanges(ctx context.Context, current *table) err
 	return current.readRows(ctx, batch.home, current.home, current.selectLiveKeys(slices.Sorted(maps.Keys(current.changed))), func(rows []rowText) error { return write(current, rows) })
 }
 
+func (batch *batch) tryInsertRows(ctx context.Context, table *table, rows []rowText) error {
+	_, err := batch.tryWriteRows(ctx, rows, func(page []rowText) error { return batch.insertRows(ctx, table, page) })
+	return err
+}
+
 func (batch *batch) runReferentialActions(ctx context.Context, tables []*table, repeatsStatements bool) error {
 	if _, err := batch.replica.Exec(ctx, "SELECT "+markDeletionSQL); err != nil {
 		return err
 	}
-	var deletions []deletion
+	var firstDeletions, laterDeletions []deletion
 	for _, current := range tables {
 		for _, tombstone := range current.tombstones {
-			deletions = append(deletions, deletion{current, tombstone})
+			firstDeletions = append(firstDeletions, deletion{current, tombstone})
+		}
+		for _, tombstone := range current.laterTombstones {
+			if _, hasTombstone := current.tombstones[tombstone.Key]; hasTombstone && !current.isJoining() {
+				laterDeletions = append(laterDeletions, deletion{current, tombstone})
+			}
 		}
 	}
-	slices.SortFunc(deletions, func(left, right deletion) int {
-		return cmp.Or(cmp.Compare(left.DeletionNumber, right.DeletionNumber), cmp.Compare(left.Key, right.Key))
-	})
 	if repeatsStatements {
-		// A deleted row can reference the successor of a row that was deleted before it.
-		isRefused, err := batch.runInSavepoint(ctx, func(err error) bool {
-			return pg.HasCode(err, pgerrcode.ForeignKeyViolation, pgerrcode.RestrictViolation)
-		}, func() error {
-			for _, statement := range sliceutil.GroupBy(deletions, func(current deletion) int64 { return current.DeletionNumber }) {
-				if err := batch.deleteRows(ctx, statement); err != nil {
-					return err
-				}
-			}
-			return nil
+		// A row's last version can reference the successor of a row that is still present.
+		isRefused, err := batch.runInSavepoint(ctx, func(err error) bool { return pg.HasCode(err, pgerrcode.ForeignKeyViolation, pgerrcode.RestrictViolation) }, func() error {
+			return batch.repeatStatements(ctx, slices.Concat(firstDeletions, laterDeletions))
 		})
 		if !isRefused {
 			return err
 		}
 	}
-	return batch.deleteRows(ctx, deletions)
+	return batch.deleteRows(ctx, firstDeletions)
+}
+
+// repeatStatements runs deletions in the home's order. After each statement it inserts the next row with each key, which a later one's trigger can reference.
+func (batch *batch) repeatStatements(ctx context.Context, deletions []deletion) error {
+	slices.SortFunc(deletions, func(left, right deletion) int {
+		return cmp.Or(cmp.Compare(left.DeletionNumber, right.DeletionNumber), cmp.Compare(left.Key, right.Key))
+	})
+	type tableKey struct {
+		table *table
+		key   rowKey
+	}
+	successors := map[int64]entry{}
+	for _, sameKey := range sliceutil.GroupBy(deletions, func(current deletion) tableKey { return tableKey{current.table, current.Key} }) {
+		for index, next := range sameKey[1:] {
+			successors[sameKey[index].Token] = next.entry
+		}
+	}
+	for _, statement := range sliceutil.GroupBy(deletions, func(current deletion) int64 { return current.DeletionNumber }) {
+		if err := batch.deleteRows(ctx, statement); err != nil {
+			return err
+		}
+		for _, group := range sliceutil.GroupBy(statement, func(current deletion) *table { return current.table }) {
+			if err := batch.insertSuccessors(ctx, group, successors); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// insertSuccessors takes the deletions of one table, and the next tombstone of a key by the token of the previous one.
+func (batch *batch) insertSuccessors(ctx context.Context, deletions []deletion, successors map[int64]entry) error {
+	var tombstones []entry
+	var keys []rowKey
+	for _, current := range deletions {
+		if next, exists := successors[current.Token]; exists {
+			tombstones = append(tombstones, next)
+		} else if strings.ContainsAny(current.table.operations[current.Key], "IM") {
+			keys = append(keys, current.Key)
+		}
+	}
+	current := deletions[0].table
+	if err := current.visitOldRows(tombstones, func(view *table, rows []rowText) error { return batch.tryInsertRows(ctx, view, rows) }); err != nil {
+		return err
+	}
+	return current.readRows(ctx, batch.home, current.home, keys, func(rows []rowText) error { return batch.tryInsertRows(ctx, current, rows) })
 }
 
 // deleteRows uses one statement for all tables of an owner, so that the foreign keys between them are checked at its end.
@@ -113,6 +149,16 @@ func (batch *batch) deleteRows(ctx context.Context, deletions []deletion) error 
 		}
 		if err := batch.runInOriginRole(ctx, owned[0].table, "WITH "+strings.Join(queries, ", ")+" SELECT", arguments...); err != nil {
 			return err
+		}
+	}
+	for _, group := range sliceutil.GroupBy(deletions, func(current deletion) *table { return current.table }) {
+		current := group[0].table
+		kept, err := queryTexts(ctx, batch.replica, current.selectByReference(current.replica, parentAlias, "true"), sliceutil.Map(group, func(deleted deletion) rowKey { return deleted.Key }))
+		if err != nil {
+			return err
+		}
+		if len(kept) > 0 {
+			return newConflictError(kept, "a trigger on global table %s skips the deletion of rows that the home has deleted; remove its cause on cell %s", current.replica.Name, batch.Replica.Name)
 		}
 	}
 	return nil

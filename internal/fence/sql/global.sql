@@ -154,7 +154,9 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.poll_global_cycle(start_cycle bigint, start_time timestamptz) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF cellshift.get_global_cycle() >= start_cycle + 2 THEN
+    IF cellshift.is_global_replicator() THEN
+        RETURN true; -- A deletion's trigger has written a reference.
+    ELSIF cellshift.get_global_cycle() >= start_cycle + 2 THEN
         IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable')
             AND (SELECT insertion_count FROM cellshift.global_state) < pg_sequence_last_value('cellshift.global_insertion_count') THEN
             RAISE EXCEPTION 'rows of global tables have arrived since the snapshot of this transaction' USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift';
