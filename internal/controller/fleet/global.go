@@ -210,6 +210,9 @@ func (m *monitor) runGlobalLoop(ctx context.Context) {
 }
 
 func (m *monitor) watchGlobalTables(ctx context.Context, s session) error {
+	if err := global.SetReplicas(ctx, s, slices.Collect(maps.Keys(m.fleet.listDSNs()))); err != nil {
+		return err
+	}
 	if err := global.MaintainLog(ctx, s, global.DefaultRetention); err != nil {
 		return err
 	}
