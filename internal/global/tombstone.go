@@ -81,7 +81,9 @@ func (batch *batch) runReferentialActions(ctx context.Context, tables []*table, 
 	}
 	if repeatsStatements {
 		// A row's last version can reference the successor of a row that is still present.
-		isRefused, err := batch.runInSavepoint(ctx, func(err error) bool { return pg.HasCode(err, pgerrcode.ForeignKeyViolation, pgerrcode.RestrictViolation) }, func() error {
+		isRefused, err := batch.runInSavepoint(ctx, func(err error) bool {
+			return pg.HasCode(err, pgerrcode.ForeignKeyViolation, pgerrcode.RestrictViolation)
+		}, func() error {
 			return batch.repeatStatements(ctx, slices.Concat(firstDeletions, laterDeletions))
 		})
 		if !isRefused {
