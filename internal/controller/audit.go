@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net/url"
 	"path"
@@ -10,11 +11,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 )
 
@@ -49,10 +52,12 @@ func (c *controller) interceptOperator(next connect.UnaryFunc) connect.UnaryFunc
 func (c *controller) auditCall(ctx context.Context, procedure string, request proto.Message, call func() error) error {
 	key := authority.NewTimeKey(time.Now(), authority.NewID())
 	event := &cellshiftv1.AuditEvent{Time: timestamppb.Now(), Actor: getCaller(ctx).description, Action: path.Base(procedure), Request: formatRequest(request)}
-	if err := c.store.AuditEvents.Put(ctx, key, event); err != nil {
+	err := c.store.AuditEvents.Put(ctx, key, event)
+	// A backup precedes the repair of a full etcd. It changes nothing, and the log below records it.
+	if err != nil && (procedure != cellshiftv1connect.OperatorServiceBackupProcedure || !errors.Is(err, rpctypes.ErrNoSpace)) {
 		return err
 	}
-	err := call()
+	err = call()
 	if err != nil {
 		event.Error = truncateText(err.Error())
 		_ = c.store.AuditEvents.Put(context.WithoutCancel(ctx), key, event) // The log below has the error too.

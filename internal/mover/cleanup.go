@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
@@ -14,6 +16,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/cleanup"
 	"github.com/cellshift/cellshift/internal/mover/indexbuild"
+	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -31,7 +34,7 @@ func (job *job) cleanUp(ctx context.Context, current *assignment) error {
 		return fmt.Errorf("the old copy is kept until cell %s confirms that it owns the tenant: %w", current.GetSource().GetName(), exportErr)
 	}
 	if current.GetCleanup().GetRequiresOwner() {
-		if err := checkOwnerStandbys(ctx, current); err != nil {
+		if err := job.checkOwnerHasCopy(ctx, current); err != nil {
 			return err
 		}
 	}
@@ -42,16 +45,37 @@ func (job *job) cleanUp(ctx context.Context, current *assignment) error {
 	return job.endExport(ctx, domain.DSN(current.GetSource().GetDsn()), true)
 }
 
-// checkOwnerStandbys fails unless every standby in the owner's DSN has the tenant. A promotion of any other would leave the old copy as the only one.
-func checkOwnerStandbys(ctx context.Context, current *assignment) error {
-	name, dsn := current.GetSource().GetName(), domain.DSN(current.GetSource().GetDsn())
+// checkOwnerHasCopy fails if the old copy has writes that the owner lacks, or would lack after a failover.
+func (job *job) checkOwnerHasCopy(ctx context.Context, current *assignment) error {
 	ctx, cancel := context.WithTimeout(ctx, cells.HealthTimeout)
 	defer cancel()
-	conn, err := pg.Connect(ctx, dsn)
+	owner, err := pg.Connect(ctx, domain.DSN(current.GetSource().GetDsn()))
 	if err != nil {
 		return err
 	}
-	defer pg.Close(conn)
+	defer pg.Close(owner)
+	if err := checkOwnerStandbys(ctx, owner, current); err != nil {
+		return err
+	}
+	oldCopy, err := pg.Connect(ctx, domain.DSN(current.GetTarget().GetDsn()))
+	if err != nil {
+		return err
+	}
+	defer pg.Close(oldCopy)
+	ledgerID, err := ledger.FindLostLedger(ctx, owner, oldCopy, job.lease.Tenant)
+	if err != nil || ledgerID == "" {
+		return err
+	}
+	response, err := job.mover.config.Authority.ReportLostLedger(ctx, &cellshiftv1.ReportLostLedgerRequest{Lease: job.jobLease, LedgerId: string(ledgerID)})
+	if err == nil && response.GetIsAuditRunning() {
+		return fmt.Errorf("cell %s has lost commits that the old copy has, so the copy audit starts again", current.GetSource().GetName())
+	}
+	return err
+}
+
+// checkOwnerStandbys fails unless every standby in the owner's DSN has the tenant. A promotion of any other would leave the old copy as the only one.
+func checkOwnerStandbys(ctx context.Context, conn *pgx.Conn, current *assignment) error {
+	name, dsn := current.GetSource().GetName(), domain.DSN(current.GetSource().GetDsn())
 	address, err := pg.FindHostWithoutCommits(ctx, conn, dsn, current.GetCleanup().GetSourcePrimaryHosts(), true)
 	if err != nil || address == "" {
 		return err

@@ -168,6 +168,15 @@ func (t Tenant) removePassedCopyAudits() {
 	})
 }
 
+// OutdateCopyAudits follows a restore of the authority. Since the backup, an audit can have failed, and the owner can have lost writes.
+func (t Tenant) OutdateCopyAudits(cause string) {
+	latest := t.getLatestCopyAudit()
+	if latest.GetState() == auditPassed || latest.GetState() == auditExplained {
+		latest.State, latest.Error = auditInterrupted, cause
+	}
+	t.removePassedCopyAudits()
+}
+
 // getLatestCopyAudit returns the audit of the previous owner's copy, or nil if that copy is gone.
 func (t Tenant) getLatestCopyAudit() *cellshiftv1.CopyAudit {
 	for _, audit := range t.CopyAudits {
@@ -240,11 +249,15 @@ func (t Tenant) ReportLostLedger(lease *cellshiftv1.JobLease, ledgerID string) (
 		return false, err
 	}
 	audit := t.getLatestCopyAudit()
-	if audit == nil || !IsReplication(t.Job) || audit.GetCell() != t.Job.GetTarget() {
+	isPurge := t.Job.GetKind() == authorityv1.JobKind_JOB_KIND_PURGE
+	if audit == nil || !IsReplication(t.Job) && !isPurge || audit.GetCell() != t.Job.GetTarget() {
 		return false, nil
 	}
 	if audit.GetLostLedgerId() != ledgerID && slices.Contains([]cellshiftv1.CopyAuditState{auditRunning, auditPassed, auditExplained}, audit.GetState()) {
 		audit.LostLedgerId = ledgerID
+		if isPurge {
+			t.Job = nil // The purge waits for the audit's reverse job.
+		}
 		t.restartCopyAudit(audit)
 	}
 	return audit.GetState() == auditRunning, nil

@@ -222,7 +222,8 @@ func (s *Store) retryRequest(ctx context.Context, request func(context.Context) 
 }
 
 func (s *Store) tryRequest(ctx context.Context, timeout time.Duration, request func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	// A member without a leader then refuses at once, and the client tries its next endpoint.
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), timeout)
 	defer cancel()
 	if s.backend.LeaderChanged != nil {
 		leaderChanged := s.backend.LeaderChanged()

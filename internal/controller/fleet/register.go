@@ -9,10 +9,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -20,6 +23,8 @@ const (
 	rowsPerRegistration = 20000
 	lookupTimeout       = 2 * time.Second
 	discoveryTimeout    = 10 * time.Second
+	// maxCreatedKeyBytes leaves room for the other columns of the fence's indexes, whose entries have at most 2,704 bytes.
+	maxCreatedKeyBytes = 2000
 )
 
 // claimRootRows registers the root rows that have no fence row. A key that another cell owns
@@ -117,9 +122,23 @@ func (f *Fleet) insertFenceRows(ctx context.Context, s session, keys []domain.Te
 				rows = append(rows, newFenceRow(s.name, tenant))
 			}
 		}
-		if err := fence.Register(ctx, s.Conn, rows); err != nil {
+		if err := registerStorableRows(ctx, s, rows); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// registerStorableRows omits a key that exceeds an index's limit. An earlier release has claimed such keys, which no root row can have.
+func registerStorableRows(ctx context.Context, s session, rows []fence.Status) error {
+	err := fence.Register(ctx, s.Conn, rows)
+	switch half := len(rows) / 2; {
+	case !pg.HasCode(err, pgerrcode.ProgramLimitExceeded):
+		return err
+	case half > 0:
+		return errors.Join(registerStorableRows(ctx, s, rows[:half]), registerStorableRows(ctx, s, rows[half:]))
+	case len(rows[0].Tenant) <= maxCreatedKeyBytes:
+		return err
 	}
 	return nil
 }
@@ -226,6 +245,9 @@ func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant aut
 		key, err := f.normalizeKey(ctx, s, text)
 		if err != nil {
 			return err
+		}
+		if len(key) > maxCreatedKeyBytes {
+			return authority.NewError(authority.ErrInvalidArgument, "the tenant key has %d bytes, expected at most %d", len(key), maxCreatedKeyBytes)
 		}
 		guard, err := f.readCellGuard(ctx, name)
 		if err != nil {

@@ -138,7 +138,7 @@ func checkCopies(ctx context.Context, s session, schema *tenancy.Schema, change 
 			return "", err
 		}
 		return "", fmt.Errorf("the rule of table %s gives tenant %q rows that no move has copied, and that would be deleted with its copy on this cell: "+
-			"to keep them with the tenant run `cellshift move revert` first, and otherwise %s", table.Name, tenant, removeCopyRemedy)
+			"restore the table's earlier rule, such as `local`, run `cellshift move revert` to keep them with the tenant or else `cellshift move purge`, and then change the rule", table.Name, tenant)
 	}
 	return "", fmt.Errorf("the rule of table %s cannot change while the cell holds a copy of tenant %q (%d copies in all): %s",
 		change.ReassignedTable, copies[0].Tenant, len(copies), removeCopyRemedy)

@@ -130,11 +130,12 @@ func (audit *Audit) storePage(ctx context.Context, snapshot pg.SnapshotID, page 
 	err := audit.Applier.Target.Use(ctx, func(conn *pgx.Conn) error {
 		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: beginSQL}, func(pgx.Tx) error {
 			return conn.QueryRow(ctx, `WITH written AS (
-					INSERT INTO cellshift.copy_audit_difference AS stored (tenant, epoch, relation, request, description, is_explained, is_missing, key_digest, key, old_rows)
-					SELECT $1::text, $2::bigint, $3::text, $4::bigint, $5::text, $6::boolean, $7::boolean, key_digest, key, old_rows FROM `+page.getKeysSQL()+`
+					INSERT INTO cellshift.copy_audit_difference AS stored (tenant, epoch, relation, request, description, is_explained, is_missing, key_digest, key, old_rows, old_layout)
+					SELECT $1::text, $2::bigint, $3::text, $4::bigint, $5::text, $6::boolean, $7::boolean, key_digest, key, old_rows, `+page.table.Target.GetLayoutSQL()+`
+					FROM `+page.getKeysSQL()+`
 					LEFT JOIN (SELECT key, array_agg(image) AS old_rows FROM (`+page.table.GetImportedRowsSQL(page.keys)+`) images(key, image) GROUP BY key) images USING (key)
 					ON CONFLICT (tenant, epoch, relation, key_digest) DO UPDATE SET request = $4, description = $5, is_explained = stored.is_explained AND $6,
-						is_missing = stored.is_missing OR $7, old_rows = coalesce(stored.old_rows, excluded.old_rows)
+						is_missing = stored.is_missing OR $7, old_rows = coalesce(stored.old_rows, excluded.old_rows), `+transfer.KeepFirstLayoutSQL+`
 					RETURNING xmax = 0 AS is_inserted, `+recordBytesSQL+` AS byte_count)
 				SELECT coalesce(sum(byte_count), 0) FROM written WHERE is_inserted`, audit.getArguments(page)...).Scan(&byteCount)
 		})

@@ -128,12 +128,21 @@ func (restoration *Restoration) readPreservedRows(ctx context.Context, current p
 	if len(current.candidates) == 0 {
 		return nil
 	}
-	lease, keys := restoration.Applier.Lease, differencePage{keys: current.listKeys()}
-	query := fmt.Sprintf(`SELECT stored.key, %s FROM cellshift.copy_audit_difference stored JOIN %s USING (key_digest), unnest(stored.old_rows::%s[]) %s
-		WHERE stored.tenant = %s AND stored.epoch = %d AND stored.relation = %s`, getValuesSQL(current.table, current.table.Target), keys.getKeysSQL(),
-		current.table.Target.Name.Quote(), alias, pg.QuoteLiteral(lease.Tenant), lease.Epoch, pg.QuoteLiteral(current.table.GetName()))
+	lease, keys, side := restoration.Applier.Lease, differencePage{keys: current.listKeys()}, current.table.Target
+	recordsSQL := fmt.Sprintf(`SELECT stored.key, old_rows, old_layout, %s AS is_current FROM cellshift.copy_audit_difference stored JOIN %s USING (key_digest)
+		WHERE stored.tenant = %s AND stored.epoch = %d AND stored.relation = %s`,
+		side.GetLayoutMatchSQL("old_layout"), keys.getKeysSQL(), pg.QuoteLiteral(lease.Tenant), lease.Epoch, pg.QuoteLiteral(current.table.GetName()))
+	query := fmt.Sprintf(`SELECT stored.key, %s FROM (%s) stored, unnest(CASE WHEN is_current THEN old_rows END::%s[]) %s`,
+		getValuesSQL(current.table, side), recordsSQL, side.Name.Quote(), alias)
 	var values rowValues
+	var storedColumns string
 	err := restoration.Applier.Target.Use(ctx, func(conn *pgx.Conn) error {
+		outdatedSQL := "SELECT key, coalesce(old_layout ->> 'names', 'unknown') FROM (" + recordsSQL + ") stored WHERE NOT is_current"
+		if err := current.visitRows(ctx, conn, outdatedSQL, []any{&storedColumns}, func(candidate *candidate) {
+			candidate.refusal = "the stored rows do not fit the table's current columns: theirs are " + storedColumns
+		}); err != nil {
+			return err
+		}
 		return current.visitRows(ctx, conn, query, []any{&values}, func(candidate *candidate) { candidate.preserved = append(candidate.preserved, values) })
 	})
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)

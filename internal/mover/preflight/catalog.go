@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -20,6 +21,8 @@ type targetCatalog struct {
 	indexedColumns map[columnName]bool
 	// mayHaveCopy is false if no move has left rows of the tenant, so that no owner needs to be resolved.
 	mayHaveCopy bool
+	// coReplicated is the result of fence.ListCoReplicatedTenants.
+	coReplicated []domain.TenantKey
 }
 
 // loadTargetCatalog has the form of a check so that it runs concurrently with checkRemap.
@@ -35,7 +38,8 @@ func (r *run) loadTargetCatalog(ctx context.Context) ([]*problem, error) {
 			return err
 		}
 		r.catalog.mayHaveCopy = status.State != fence.StateForeign || status.HasRetainedRows
-		return nil
+		r.catalog.coReplicated, err = fence.ListCoReplicatedTenants(ctx, current.source, current.target, r.Tenant)
+		return err
 	})
 }
 

@@ -33,7 +33,13 @@ func (r *run) listCollisionComparisons(table *tenancy.Table) []*comparison {
 	var comparisons []*comparison
 	for _, index := range target.UniqueIndexes {
 		if !isScopedToOwner(target, index) {
-			current := r.newIndexComparison(r.newOwnedSet(table), r.newResidentSet(target), index)
+			residents := r.newResidentSet(target)
+			if others := r.catalog.coReplicated; len(others) > 0 && table.Kind == tenancy.KindOwned && !table.IsAssigned &&
+				slices.ContainsFunc(table.UniqueIndexes, func(own tenancy.UniqueIndex) bool { return own.Name == index.Name }) {
+				// The copy waits for an outdated row of theirs.
+				residents.rowFilter = joinConditions(residents.rowFilter, "("+target.GetOwnerExpression(rowAlias)+" = ANY ("+pg.QuoteArray(others)+")) IS NOT TRUE")
+			}
+			current := r.newIndexComparison(r.newOwnedSet(table), residents, index)
 			current.isRepeatedByCopy = !table.IsAssigned
 			comparisons = append(comparisons, current)
 		}
