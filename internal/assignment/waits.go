@@ -15,20 +15,21 @@ type Wait struct {
 	transactions fence.Wait
 }
 
-// requestsSQL yields up to $2 of tenant $1's requests with an assignment and their lookup locks, and whether there is another
-// request. An active tenant's assignments have no effect, and so need no wait.
-const requestsSQL = `WITH assigned AS (SELECT * FROM cellshift.assignment_request WHERE tenant = $1 AND stage <> 'requested' ORDER BY id LIMIT $2)
+// requestsSQL yields up to $2 of tenant $1's requests with an assignment and their lookup locks, and whether there is a request
+// of the stage requested, and one of the stage created. An active tenant's assignments have no effect, and so need no wait.
+const requestsSQL = `WITH assigned AS (SELECT * FROM cellshift.assignment_request WHERE tenant = $1 AND stage IN ('assigned', 'known') ORDER BY id LIMIT $2)
 	SELECT ARRAY(SELECT id FROM assigned)::text,
 		ARRAY(SELECT DISTINCT cellshift.get_lookup_lock(relation, row_key) FROM assigned, LATERAL (VALUES (key), (NULL)) AS locked(row_key) WHERE (SELECT cellshift.get_state($1) <> 'active')),
-		EXISTS (SELECT FROM cellshift.assignment_request WHERE tenant = $1 AND stage = 'requested')`
+		EXISTS (SELECT FROM cellshift.assignment_request WHERE tenant = $1 AND stage = 'requested'),
+		EXISTS (SELECT FROM cellshift.assignment_request WHERE tenant = $1 AND stage = 'created')`
 
 const noRequestIDs = "{}"
 
-// pollRequests polls the current wait, or begins the next. It returns the IDs of its requests if it has ended, and whether a row still needs its assignment.
-func (assigner Assigner) pollRequests(ctx context.Context, conn *pgx.Conn) (dueIDs string, hasRequested bool, err error) {
+// pollRequests polls the current wait, or begins the next. It returns the IDs of its requests if it has ended, and whether a row still needs its assignment, or resolveCreatedRequests.
+func (assigner Assigner) pollRequests(ctx context.Context, conn *pgx.Conn) (dueIDs string, hasRequested, hasCreated bool, err error) {
 	wait := assigner.Wait
 	var locks []int64
-	err = conn.QueryRow(ctx, requestsSQL, pgx.QueryExecModeCacheStatement, assigner.Tenant, batchSize).Scan(&dueIDs, &locks, &hasRequested)
+	err = conn.QueryRow(ctx, requestsSQL, pgx.QueryExecModeCacheStatement, assigner.Tenant, batchSize).Scan(&dueIDs, &locks, &hasRequested, &hasCreated)
 	switch {
 	case err != nil:
 	case len(locks) == 0:
@@ -40,7 +41,7 @@ func (assigner Assigner) pollRequests(ctx context.Context, conn *pgx.Conn) (dueI
 		wait.transactions, err = fence.BeginLockWait(ctx, conn, locks)
 	}
 	if len(wait.transactions.Remaining) > 0 {
-		return noRequestIDs, hasRequested, err
+		return noRequestIDs, hasRequested, hasCreated, err
 	}
-	return wait.requestIDs, hasRequested, err
+	return wait.requestIDs, hasRequested, hasCreated, err
 }

@@ -38,6 +38,8 @@ type Catalog struct {
 type StorageVersion struct {
 	// Table changes when the table is rewritten or truncated, or when its partitions or fence triggers change.
 	Table string
+	// Rows is like Table, but survives a rewrite that changes no value, such as VACUUM FULL. It changes with every column's definition, and with any TRUNCATE on the cell.
+	Rows string
 	// Columns has, by name, a value that survives a rename, and changes with the table's user-defined types if the column has one.
 	Columns map[string]string
 }
@@ -57,17 +59,19 @@ const fingerprintSQL = `
 		FROM used_types JOIN pg_type t ON t.oid = type_oid GROUP BY 1),
 	tables AS (
 		SELECT coalesce(pg_partition_root(c.oid), c.oid)::oid AS table_oid,
-			md5(string_agg(concat_ws('/', c.oid, c.relfilenode,
-				(SELECT string_agg(xmin::text, ',' ORDER BY inhparent) FROM pg_inherits WHERE inhrelid = c.oid),
-				(SELECT string_agg(t.xmin || ' ' || (SELECT xmin FROM pg_proc WHERE oid = t.tgfoid), ',' ORDER BY t.tgname)
-					FROM pg_trigger t WHERE t.tgrelid = c.oid AND starts_with(t.tgname, 'cellshift_'))), ';' ORDER BY c.oid)) AS storage_version,
+			md5(string_agg(concat_ws('/', c.oid, c.relfilenode, attachment, fence_triggers), ';' ORDER BY c.oid)) AS storage_version,
+			md5(string_agg(concat_ws('/', c.oid, attachment, fence_triggers, (SELECT pg_sequence_last_value(to_regclass('cellshift.last_truncation'))),
+				(SELECT string_agg(xmin::text, ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)), ';' ORDER BY c.oid)) AS rows_version,
 			md5(string_agg(concat_ws('/', type_versions.version,
 				(SELECT string_agg(oid || ' ' || xmin, ',' ORDER BY oid) FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f'),
 				(SELECT string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod), ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)),
 				';' ORDER BY c.oid)) AS definition_version
-		FROM pg_class c LEFT JOIN type_versions ON table_oid = c.oid
+		FROM pg_class c LEFT JOIN type_versions ON table_oid = c.oid, LATERAL (SELECT
+			(SELECT string_agg(xmin::text, ',' ORDER BY inhparent) FROM pg_inherits WHERE inhrelid = c.oid),
+			(SELECT string_agg(t.xmin || ' ' || (SELECT xmin FROM pg_proc WHERE oid = t.tgfoid), ',' ORDER BY t.tgname)
+				FROM pg_trigger t WHERE t.tgrelid = c.oid AND starts_with(t.tgname, 'cellshift_')) OFFSET 0) AS versions(attachment, fence_triggers)
 		WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p') AND c.relpersistence <> 't' GROUP BY 1)
-	SELECT table_oid, storage_version, definition_version, columns.* FROM tables LEFT JOIN type_versions USING (table_oid), LATERAL (
+	SELECT table_oid, storage_version, rows_version, definition_version, columns.* FROM tables LEFT JOIN type_versions USING (table_oid), LATERAL (
 		SELECT array_agg(attname::text), array_agg(concat_ws(' ', attnum, CASE WHEN atttypid >= 16384 THEN md5(version) END))
 		FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped) columns`
 
@@ -98,10 +102,10 @@ func ReadCatalog(ctx context.Context, querier pg.Querier, config *tenancy.Config
 	}
 	rows, _ := querier.Query(ctx, fingerprintSQL)
 	var oid uint32
-	var storageVersion, definitionVersion string
+	var storageVersion, rowsVersion, definitionVersion string
 	var columnNames, columnVersions []string
-	_, err = pgx.ForEachRow(rows, []any{&oid, &storageVersion, &definitionVersion, &columnNames, &columnVersions}, func() error {
-		storage := StorageVersion{Table: storageVersion, Columns: make(map[string]string, len(columnNames))}
+	_, err = pgx.ForEachRow(rows, []any{&oid, &storageVersion, &rowsVersion, &definitionVersion, &columnNames, &columnVersions}, func() error {
+		storage := StorageVersion{Table: storageVersion, Rows: rowsVersion, Columns: make(map[string]string, len(columnNames))}
 		for index, name := range columnNames {
 			storage.Columns[name] = columnVersions[index]
 		}

@@ -68,6 +68,7 @@ var (
 		"ledger",
 		"waits",
 		"assignments",
+		"row_creators",
 		"admission",
 		"old_ids",
 		"sign_ups",

@@ -10,7 +10,8 @@ import (
 // listUncopiedChildren returns a contradiction for each shared table that holds the children of copied or global rows.
 // A move copies an immutable or synchronized row because the tenant references it, and never follows a reference
 // in the opposite direction, so the row would arrive without them. A table holds children if no reference leads
-// from a tenant to it, or if its rows are deleted with the row that they reference.
+// from a tenant to it, if its rows are deleted with the row that they reference, or if both tables
+// are copied by reference and tenants reference the parent directly.
 func (schema *Schema) listUncopiedChildren() (contradictions []Contradiction) {
 	reachable := schema.listReachableTables()
 	for _, parent := range schema.Tables {
@@ -18,8 +19,9 @@ func (schema *Schema) listUncopiedChildren() (contradictions []Contradiction) {
 		for _, reference := range parent.ReferencedBy {
 			child := reference.Child
 			isCascading := isCopied && reference.ForeignKey != nil && reference.ForeignKey.OnDelete == ActionCascade
+			isPartial := isCopied && child.Kind == KindShared && slices.ContainsFunc(parent.ReferencedBy, func(other *Reference) bool { return other.Child.Kind == KindOwned })
 			if !isCopied && parent.Kind != KindGlobal || child == parent || child.Kind != KindShared && !child.IsAssigned ||
-				reference.AllowsDangling || !isCascading && slices.Contains(reachable, child) {
+				reference.AllowsDangling || !isCascading && !isPartial && slices.Contains(reachable, child) {
 				continue
 			}
 			contradictions = append(contradictions, Contradiction{

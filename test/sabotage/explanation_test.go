@@ -18,8 +18,10 @@ func (tenant *tenant) flipBeforeAudit(event func()) {
 	release()
 }
 
-// rewriteNotes replaces the storage of table notes on the owner, which explains any difference in it.
-func (tenant *tenant) rewriteNotes() { tenant.execSQL(targetCell, "VACUUM FULL notes") }
+// rewriteNotes computes the values of table notes on the owner again, which explains any difference in it.
+func (tenant *tenant) rewriteNotes() {
+	tenant.execSQL(targetCell, "ALTER TABLE notes ALTER body TYPE text USING body || ''")
+}
 
 func (tenant *tenant) countStoredDifferences(condition string) int {
 	return pgtest.QueryValue[int](tenant.t, tenant.GetAdminDSN(sourceCell),
@@ -34,6 +36,7 @@ func TestMigrationExplainsOnlyWhatItCanChange(t *testing.T) {
 		"ALTER TABLE notes DROP added_at, ALTER body TYPE varchar; ALTER TABLE projects RENAME note TO remark",
 		"CREATE TYPE mood AS ENUM ('calm'); ALTER TABLE notes ADD mood mood DEFAULT 'calm'",
 		"ALTER TYPE mood RENAME VALUE 'calm' TO 'quiet'",
+		"CLUSTER projects USING projects_pkey",
 	} {
 		f.runWithTenant(t, fmt.Sprint("migration ", index), func(t *testing.T, tenant *tenant) {
 			tenant.startMoveWithLostNote()
@@ -82,10 +85,18 @@ func TestExplainedDifferencesDestroyNoRow(t *testing.T) {
 		tenant.execSQL(sourceCell, "INSERT INTO events VALUES (%[1]s, '1'), (%[1]s, '2')", tenant.key)
 		tenant.startReadyMove()
 		tenant.execUnlogged(targetCell, "DELETE FROM events WHERE weight::text = '1'")
-		tenant.flipBeforeAudit(func() { tenant.execSQL(targetCell, "VACUUM FULL events") })
+		tenant.flipBeforeAudit(func() {
+			tenant.execSQL(targetCell, "ALTER TABLE events ALTER weight TYPE json USING weight::text::json")
+		})
 		tenant.requireAuditState(auditExplained)
 		tenant.runMoveCommand("purge")
 		require.Equal(t, 1, tenant.countStoredDifferences("cardinality(old_rows) = 2"))
+	})
+	f.runWithTenant(t, "and a row that TRUNCATE has removed", func(t *testing.T, tenant *tenant) {
+		tenant.execSQL(sourceCell, "INSERT INTO events VALUES (%s, '1')", tenant.key)
+		tenant.startReadyMove()
+		tenant.flipBeforeAudit(func() { tenant.execSQL(targetCell, "TRUNCATE events") })
+		require.EqualValues(t, 1, tenant.requireAuditState(auditExplained).GetPreservedCount())
 	})
 	runWithSizeLimit := func(name, statement string, check func(*testing.T, *tenant, []string)) {
 		f.runWithTenant(t, name, func(t *testing.T, tenant *tenant) {

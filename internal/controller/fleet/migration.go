@@ -44,7 +44,8 @@ func (f *Fleet) RevokeLapsedLeases(ctx context.Context) error {
 	})
 }
 
-// SetMigration calls fence.SetMigration on every ready cell, and returns their primaries: the home of the global tables first, and the others in the order of their names.
+// SetMigration calls fence.SetMigration on every ready cell, and outdates the audits of the copies that an earlier migration has written.
+// It returns the cells' primaries: the home of the global tables first, and the others in the order of their names.
 func (f *Fleet) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cellshiftv1.CellAddress, error) {
 	var mutex sync.Mutex
 	primaries := map[string]*cellshiftv1.CellAddress{}
@@ -53,7 +54,16 @@ func (f *Fleet) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cell
 		mutex.Lock()
 		primaries[s.name] = &cellshiftv1.CellAddress{Name: s.name, Hosts: hosts, Database: f.store.Cells.Get(s.name).GetAddress().GetDatabase()}
 		mutex.Unlock()
-		return fence.SetMigration(ctx, s.Conn, id)
+		if err := fence.SetMigration(ctx, s.Conn, id); err != nil {
+			return err
+		}
+		return fence.ReportMigratedCopies(ctx, s.Conn, func(key domain.TenantKey) error {
+			_, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+				tenant.OutdateCopyAudit(s.name)
+				return nil
+			})
+			return err
+		})
 	})
 	names := slices.Sorted(maps.Keys(primaries))
 	if index := slices.Index(names, f.getGlobalHome()); index > 0 {

@@ -330,6 +330,7 @@ BEGIN
     ELSIF bound ? 'is_immutable' THEN
         PERFORM cellshift.raise_immutable(TG_RELID, TG_OP);
     END IF;
+    PERFORM setval('cellshift.last_truncation', pg_current_xact_id()::text::bigint);
     FOREACH tenant_key IN ARRAY cellshift.lock_exporting_tenants() LOOP
         current_state := cellshift.get_state(tenant_key);
         IF current_state IN ('stale', 'unconfirmed') THEN

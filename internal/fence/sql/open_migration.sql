@@ -14,6 +14,7 @@ BEGIN
     -- A mover can delete the record of any other transaction before this one commits.
     IF (strpos(recorded_digests, digest) > 0) IS NOT TRUE THEN
         INSERT INTO cellshift.cascaded_change VALUES (tenant_key);
+        INSERT INTO cellshift.migrated_copy (tenant) SELECT tenant_key WHERE NOT cellshift.is_global_replicator();
         PERFORM set_config('cellshift.migrated_tenants', concat(recorded_digests, digest), true);
     END IF;
     RETURN true;

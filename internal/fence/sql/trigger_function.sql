@@ -28,6 +28,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     hidden_parent_guard record := cellshift.create_hidden_parent_guard(root, bound, salt);
     sign_up_guard record := cellshift.create_sign_up_guard(root, bound, salt);
+    creator_guard record := cellshift.create_creator_guard(root, bound, salt);
     old_id_guard record := cellshift.create_old_id_guard(root, bound, salt);
     reference_guard record := cellshift.create_reference_guard(root, bound, salt);
     boundary_guard record := cellshift.create_boundary_guard(root, bound, salt);
@@ -42,13 +43,13 @@ BEGIN
         deferred_branches := concat(CASE WHEN defers_snapshot_guard THEN snapshot_guard.branch END, replica_branch);
         replica_branch := E'\n        WHEN ' || is_replica || ' THEN false';
     END IF;
-    branches := concat(E'\n        WHEN NOT cellshift.require_confirmed_server() THEN false', hidden_parent_guard.branch, sign_up_guard.branch, old_id_guard.branch, CASE
+    branches := concat(E'\n        WHEN NOT cellshift.require_confirmed_server() THEN false', hidden_parent_guard.branch, sign_up_guard.branch, old_id_guard.branch, creator_guard.branch, CASE
         WHEN bound ? 'is_immutable' THEN format($sql$
         WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' AND pg_catalog.record_image_eq(OLD, NEW) IS NOT TRUE THEN cellshift.raise_immutable(%L::pg_catalog.oid, TG_OP) IS NULL$sql$, root)
         WHEN bound ? 'is_owned_by_assignment' THEN concat(E'\n        WHEN NOT cellshift.has_assignments()', ' AND NOT ' || is_replica, ' THEN true') END,
         reference_guard.branch, boundary_guard.branch, CASE WHEN NOT defers_snapshot_guard THEN snapshot_guard.branch END, replica_branch);
     function_names := array_remove(ARRAY[hidden_parent_guard.function_name,
-        reference_guard.function_name, boundary_guard.function_name, old_id_guard.function_name, sign_up_guard.function_name, snapshot_guard.function_name], NULL);
+        reference_guard.function_name, boundary_guard.function_name, old_id_guard.function_name, creator_guard.function_name, sign_up_guard.function_name, snapshot_guard.function_name], NULL);
 END $$;
 
 -- Creates the functions that the trigger function of root calls, and returns its source.

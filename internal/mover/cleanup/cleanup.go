@@ -78,6 +78,9 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 		if purge.walCompression, err = selectWALCompression(ctx, conn); err != nil {
 			return err
 		}
+		if err := transfer.ReleaseKeptRows(ctx, conn, purge.Lease); err != nil {
+			return err
+		}
 		if err := transfer.ConvertAssignments(ctx, conn, purge.Schema, purge.Lease.Tenant); err != nil {
 			return err
 		}
@@ -127,13 +130,15 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 	if err := purge.deleteSharedRowRecords(ctx); err != nil {
 		return err
 	}
-	if err := purge.deleteRecords(ctx, "removed_edge"); err != nil {
-		return err
+	for _, table := range []string{"row_creator", "migrated_copy", "removed_edge", "detached_parent"} {
+		if err := purge.deleteRecords(ctx, table); err != nil {
+			return err
+		}
 	}
-	return purge.deleteRecords(ctx, "detached_parent")
+	return nil
 }
 
-// deleteSharedRowRecords keeps the records of the immutable rows that an abort leaves, so that the tenant's next import refreshes them.
+// deleteSharedRowRecords keeps the records of the immutable rows that an abort leaves, so that an import from the same owner refreshes them.
 func (purge Purge) deleteSharedRowRecords(ctx context.Context) error {
 	keptTables := []string{}
 	for _, table := range purge.Schema.Tables {
@@ -142,7 +147,8 @@ func (purge Purge) deleteSharedRowRecords(ctx context.Context) error {
 		}
 	}
 	return transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
-		_, err := conn.Exec(ctx, "DELETE FROM cellshift.imported_shared_row WHERE tenant = $1 AND relation <> ALL ($2::text[])", purge.Lease.Tenant, keptTables)
+		_, err := conn.Exec(ctx, `WITH deleted AS (DELETE FROM cellshift.imported_shared_row WHERE tenant = $1 AND relation <> ALL ($2::text[]))
+			UPDATE cellshift.imported_shared_row SET kept_epoch = $3 WHERE tenant = $1 AND relation = ANY ($2::text[]) AND kept_epoch IS NULL`, purge.Lease.Tenant, keptTables, purge.Lease.Epoch)
 		return err
 	})
 }

@@ -23,6 +23,8 @@ type TableVersion struct {
 	// Signature changes if keys can have appeared or disappeared: after a rewrite, a change of
 	// the partitions or the fence triggers, a failover of either cell, or a gap in the log.
 	Signature chunk.Signature
+	// RowsSignature is like Signature, but survives a rewrite that changes no value. If either is unchanged, no key has appeared or disappeared.
+	RowsSignature chunk.Signature
 	// Columns has, by name, a value without a comma that changes if DDL can have changed only that column.
 	Columns map[string]string
 }
@@ -43,7 +45,7 @@ func (baseline Baseline) WriteBeforeFlip(ctx context.Context, source *pgx.Conn, 
 func (baseline Baseline) insertRecords(ctx context.Context, conn *pgx.Conn, lease fence.Lease, condition string) error {
 	var names, signatures, columnVersions []string
 	for name, version := range baseline {
-		names, signatures = append(names, name), append(signatures, string(version.Signature))
+		names, signatures = append(names, name), append(signatures, string(version.Signature+" "+version.RowsSignature))
 		columnVersions = append(columnVersions, strings.Join(slices.Collect(maps.Values(version.Columns)), ","))
 	}
 	if _, err := conn.Exec(ctx, fmt.Sprintf(insertBaselineSQL, condition), pgx.QueryExecModeDescribeExec, lease.Tenant, lease.Epoch, names, signatures, columnVersions); err != nil {
@@ -73,11 +75,12 @@ func ListContinuousTables(ctx context.Context, applier *transfer.Applier, curren
 			return fmt.Errorf("void the baseline of the copy audit: %w", err)
 		}
 		rows, _ := conn.Query(ctx, `SELECT relation, signature, column_versions FROM cellshift.copy_audit_baseline WHERE tenant = $1 AND epoch = $2`, lease.Tenant, lease.Epoch)
-		var name string
-		var signature chunk.Signature
+		var name, signatures string
 		var columnVersions []string
-		_, err = pgx.ForEachRow(rows, []any{&name, &signature, &columnVersions}, func() error {
-			if signature != "" && signature == current[name].Signature {
+		_, err = pgx.ForEachRow(rows, []any{&name, &signatures, &columnVersions}, func() error {
+			if slices.ContainsFunc(strings.Fields(signatures), func(signature string) bool {
+				return chunk.Signature(signature) == current[name].Signature || chunk.Signature(signature) == current[name].RowsSignature
+			}) {
 				tables[name] = owned[name].RestrictComparison(func(column tenancy.Column) bool {
 					return slices.Contains(columnVersions, current[name].Columns[column.Name])
 				})

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/cells"
@@ -38,11 +39,15 @@ func (run *run) getAuditBaseline(owner, oldCopy *cells.Endpoint, ledgerID ledger
 	}
 	for _, table := range transfer.NewCatalog(owner.Catalog.Schema, oldCopy.Catalog.Schema, run.Lease.Tenant).Owned {
 		version := copyaudit.TableVersion{Columns: map[string]string{}}
-		version.Signature = hashDependencies(table, fmt.Sprintln(owner.Identity, oldCopy.Identity, ledgerID), func(dependency *transfer.Table) string {
-			// These columns decide which rows are the tenant's, and how the log names them.
-			return fmt.Sprintln(owner.Catalog.Storage[dependency.Source.OID].Table, oldCopy.Catalog.Storage[dependency.Target.OID].Table,
-				transfer.JoinColumns(slices.Concat(dependency.Source.Key, dependency.Source.OwnerColumns), func(column tenancy.Column) string { return getColumnVersion(dependency, column) }))
-		})
+		getSignature := func(getStorageVersion func(catalog.StorageVersion) string) chunk.Signature {
+			return hashDependencies(table, fmt.Sprintln(owner.Identity, oldCopy.Identity, ledgerID), func(dependency *transfer.Table) string {
+				// These columns decide which rows are the tenant's, and how the log names them.
+				return fmt.Sprintln(getStorageVersion(owner.Catalog.Storage[dependency.Source.OID]), getStorageVersion(oldCopy.Catalog.Storage[dependency.Target.OID]),
+					transfer.JoinColumns(slices.Concat(dependency.Source.Key, dependency.Source.OwnerColumns), func(column tenancy.Column) string { return getColumnVersion(dependency, column) }))
+			})
+		}
+		version.Signature = getSignature(func(storage catalog.StorageVersion) string { return storage.Table })
+		version.RowsSignature = getSignature(func(storage catalog.StorageVersion) string { return storage.Rows })
 		for _, column := range table.Source.Columns {
 			version.Columns[column.Name] = getColumnVersion(table, column)
 		}

@@ -38,6 +38,8 @@ type round struct {
 	missingReference *waitReason
 	// hasNewAssignments is true if the round has logged shared rows, which only a later round copies.
 	hasNewAssignments bool
+	// createdKeys has the new immutable rows of the tenant.
+	createdKeys keysByTable
 	// replacement writes the round's rows. Only a final round returns before it has ended, and then has its committingTransfers.
 	replacement         *transfer.Replacement
 	committingTransfers []fence.TransferID
@@ -72,7 +74,7 @@ func (round *round) getSubtreeWait() *waitReason {
 // the snapshot of the result's batch. freeze is nil unless the round is a final one.
 func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ *round, err error) {
 	start, isFinal := time.Now(), freeze != nil
-	result := &round{clock: loop.tracker.GetClock(), standbyPosition: loop.standbys.GetReadPosition()}
+	result := &round{createdKeys: keysByTable{}, clock: loop.tracker.GetClock(), standbyPosition: loop.standbys.GetReadPosition()}
 	copiedTables := loop.tracker.ListCopiedTables(result.clock)
 	if !isFinal {
 		if err := loop.edges.BeginRound(ctx, copiedTables); err != nil {
@@ -169,7 +171,7 @@ func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bo
 	if err != nil {
 		return err
 	}
-	if isFinal && len(copied) == 0 && run.applier.AreReferencesSettled() {
+	if isFinal && len(copied) == 0 && len(result.createdKeys) == 0 && run.applier.AreReferencesSettled() {
 		// Nothing is left to do on the target, so the seal and the drain record can be sent with the commits.
 		if transfers := result.replacement.WaitUntilCommitting(); len(transfers) > 0 {
 			result.committingTransfers = transfers
@@ -184,6 +186,11 @@ func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bo
 	}
 	for table, keys := range copied {
 		if err := run.applier.RefreshSharedRows(ctx, table, keys); err != nil {
+			return err
+		}
+	}
+	for table, keys := range result.createdKeys {
+		if err := run.applier.CopyCreatedRows(ctx, table, keys); err != nil {
 			return err
 		}
 	}
@@ -236,7 +243,7 @@ func (run *run) removeInFlightKeys(ctx context.Context, batch *changelog.Batch, 
 }
 
 // startReplacement sets result.replacement, which applies keyCount of the owned keys. Meanwhile, on other
-// connections, it checks their references, and selects the shared keys whose rows the move has copied.
+// connections, it checks their references, and selects the shared keys whose rows the move has copied, or the tenant has created.
 func (run *run) startReplacement(ctx context.Context, result *round, deferred changelog.Set, owned, shared keysByTable) (keyCount int, copied keysByTable, err error) {
 	// The check includes the keys of chunks that are not copied yet, because a checked chunk can reference their rows.
 	snapshot, checked := result.batch.Snapshot.ID, keysByTable{}
@@ -266,6 +273,15 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 			defer mutex.Unlock()
 			if len(keys) > 0 {
 				copied[table] = keys
+			}
+			return err
+		})
+		group.Go(func() error {
+			keys, err := run.applier.ListCreatedKeys(ctx, table, changed)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if len(keys) > 0 {
+				result.createdKeys[table] = keys
 			}
 			return err
 		})

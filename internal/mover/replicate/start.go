@@ -51,6 +51,10 @@ func (run *run) startReplication(ctx context.Context) error {
 		return err
 	}
 
+	if err := run.runWithKeepalive(ctx, func() error { return run.checkForeignKeys(ctx) }); err != nil {
+		return err
+	}
+
 	mapping, err := run.reserveMapping(ctx)
 	if err != nil {
 		return err

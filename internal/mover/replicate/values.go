@@ -13,6 +13,9 @@ func (run *run) prepareApplier(ctx context.Context) error {
 		return err
 	}
 	return run.applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		if err := transfer.ReleaseKeptRows(ctx, conn, run.Lease); err != nil {
+			return err
+		}
 		if err := transfer.ConvertAssignments(ctx, conn, run.target.Catalog.Schema, run.Lease.Tenant); err != nil {
 			return err
 		}

@@ -6,8 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/copyaudit"
@@ -175,6 +178,14 @@ func (run *run) repairChunk(ctx context.Context, pair verify.Pair, chunk *chunk.
 	}
 	// A row of an old copy is known to be a copy only while nothing but a mover writes there, and the rules stay the same.
 	preservesRows := run.specification.GetIsReverse() || run.hasRetainedRows && chunk.HasForeignWrites
+	if !preservesRows {
+		if err := run.target.Reads.Use(ctx, func(conn *pgx.Conn) (err error) {
+			preservesRows, err = fence.IsCopyMigrated(ctx, conn, run.Lease.Tenant)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
 	if preservesRows {
 		if err := copyaudit.PreserveMissingRows(ctx, run.applier, verify.Pair{Source: pair.Source, Target: verify.View{Pool: run.target.Reads, Snapshot: pair.Target.Snapshot}}, chunk.TableRange); err != nil {
 			return err

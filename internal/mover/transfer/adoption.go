@@ -23,7 +23,7 @@ func (arrays keyArrays) addConstant(link *tenancy.ParentLink, constant string) {
 
 // claims holds the parent keys that one transfer takes from the target's other tenants.
 type claims struct {
-	// owned become the tenant's. Only links without a foreign key are listed.
+	// owned become the tenant's. Only the links of canAdoptChildren are listed.
 	owned keyArrays
 	// skipped are named by the tenant's rows, and must go on yielding no tenant.
 	skipped keyArrays
@@ -37,10 +37,15 @@ func (claimed claims) isEmpty() bool { return len(claimed.owned)+len(claimed.ski
 // An open transaction that has seen one of them can still add a child.
 var errReleasedKeys = errors.New("a parent key was in use on the target until recently")
 
+// canAdoptChildren reports whether a target row can name, through link, a key of the table that has no row there.
+func (table *Table) canAdoptChildren(link *tenancy.ParentLink) bool {
+	return !link.Enforced || table.mayHaveOrphans
+}
+
 // addKeys adds the text of an array of column's values. It ignores nil.
 func (claimed claims) addKeys(parent *Table, column tenancy.Column, array []byte) {
 	for _, link := range parent.Target.Children {
-		if array != nil && !link.Enforced && link.ParentColumn.Name == column.Name {
+		if array != nil && parent.canAdoptChildren(link) && link.ParentColumn.Name == column.Name {
 			claimed.owned.addConstant(link, pg.QuoteLiteral(string(array)))
 		}
 	}
@@ -56,7 +61,7 @@ func (claimed claims) getInsertedKeyScripts(items []item) (listing, checks check
 			links := slices.DeleteFunc(slices.Clone(side.Children), func(link *tenancy.ParentLink) bool { return link.ParentColumn.Name != column.Name })
 			checks.addStatement(fmt.Sprintf("SELECT min(%s::text) %s AND %s HAVING count(*) > 0", qualifyColumn(column), insertedSQL, links[0].GetContestedPredicate(Alias, side.Tenant)),
 				func(row [][]byte) error { return newParentCollisionError(item.table, links[0], row[0]) })
-			if slices.ContainsFunc(links, func(link *tenancy.ParentLink) bool { return !link.Enforced }) {
+			if slices.ContainsFunc(links, item.table.canAdoptChildren) {
 				listing.addStatement(fmt.Sprintf("SELECT array_agg(%s::text) %s AND %s", qualifyColumn(column), insertedSQL, links[0].GetUnrecordedPredicate(Alias, side.Tenant)),
 					func(row [][]byte) error {
 						claimed.addKeys(item.table, column, row[0])

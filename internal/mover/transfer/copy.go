@@ -18,8 +18,18 @@ func (applier *Applier) Prepare(ctx context.Context) error {
 	return applier.useConnections(ctx, func(source, target *pgx.Conn) error {
 		applier.isSourceUTF8 = pg.GetEncoding(source) == nil
 		contexts, err := pg.ReadExpressionContexts(ctx, target)
+		if err != nil {
+			return err
+		}
 		applier.Catalog.SetExpressionContexts(contexts)
-		return err
+		var mayHaveOrphans bool
+		if err := target.QueryRow(ctx, "SELECT cellshift.has_replica_writes()").Scan(&mayHaveOrphans); err != nil {
+			return fmt.Errorf("read whether the target relies on its foreign keys: %w", err)
+		}
+		for _, table := range applier.Catalog.Owned {
+			table.mayHaveOrphans = mayHaveOrphans
+		}
+		return nil
 	})
 }
 

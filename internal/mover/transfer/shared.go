@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -50,16 +51,28 @@ func (applier *Applier) RefreshSharedRows(ctx context.Context, table *Table, imp
 	return nil
 }
 
-// RefreshAllSharedRows is RefreshSharedRows for every row, for when changes may have been missed.
+// RefreshAllSharedRows is RefreshSharedRows and CopyCreatedRows for every row, for when changes may have been missed.
 func (applier *Applier) RefreshAllSharedRows(ctx context.Context) error {
 	for _, table := range applier.Catalog.shared {
 		imported, err := applier.ListCopiedKeys(ctx, table, nil)
 		if err == nil {
 			err = applier.RefreshSharedRows(ctx, table, imported)
 		}
+		if err == nil {
+			err = applier.copyAllCreatedRows(ctx, table)
+		}
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// ReleaseKeptRows makes the immutable rows that an abort has left the cell's own, if the tenant has had another owner since.
+// That owner can have other rows with their keys.
+func ReleaseKeptRows(ctx context.Context, conn *pgx.Conn, lease fence.Lease) error {
+	if _, err := conn.Exec(ctx, "DELETE FROM cellshift.imported_shared_row WHERE tenant = $1 AND kept_epoch <> $2", lease.Tenant, lease.Epoch); err != nil {
+		return fmt.Errorf("release the immutable rows of an earlier move: %w", err)
 	}
 	return nil
 }

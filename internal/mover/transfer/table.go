@@ -43,6 +43,8 @@ type Table struct {
 	references  []*reference
 	// comparedColumns is nil except in a result of RestrictComparison.
 	comparedColumns []tenancy.Column
+	// mayHaveOrphans is true if the target can have rows that violate a validated foreign key.
+	mayHaveOrphans bool
 	// assignmentPaths are those of the source.
 	assignmentPaths []tenancy.AssignmentPath
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // FindForeignOrphan describes a target row that violates the foreign key of a parent rule
@@ -20,19 +21,34 @@ func FindForeignOrphan(ctx context.Context, target *pg.Pool, catalog *transfer.C
 			if !link.Enforced {
 				continue
 			}
-			query := pg.FormatSQL(`SELECT t.@column@::text FROM @child@ t WHERE t.@column@ IS NOT NULL AND NOT EXISTS (SELECT FROM @parent@ p WHERE @is_linked@)
-				AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.relation = @parent_name@ AND d.key = t.@column@::text) LIMIT 1`, pg.Operands{
-				"column": link.Column.Quote(), "child": link.Child.GetRelation(), "parent": link.Parent.GetRelation(),
-				"is_linked": link.GetJoinCondition("t", "p"), "parent_name": pg.QuoteLiteral(link.Parent.Name.String()),
+			err := target.Use(ctx, func(conn *pgx.Conn) (err error) {
+				description, err = findOrphan(ctx, conn, link, link.Child.GetRelation(), "true")
+				return err
 			})
-			var parentKey string
-			err := target.Use(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, query, pgx.QueryExecModeExec).Scan(&parentKey) })
-			if err == nil {
-				return fmt.Sprintf("%s has an orphan on the target: %s = %s is not in %s", table.GetName(), link.Column.Name, parentKey, link.Parent.Name), nil
-			} else if !errors.Is(err, pgx.ErrNoRows) {
-				return "", fmt.Errorf("search %s for orphans: %w", table.GetName(), err)
+			if err != nil {
+				return "", err
+			} else if description != "" {
+				return table.GetName() + " has an orphan on the target: " + description, nil
 			}
 		}
 	}
 	return "", nil
+}
+
+// findOrphan describes a row of relation, called t, that satisfies filter, lacks link's parent, and that no import accounts for, or returns "".
+func findOrphan(ctx context.Context, conn *pgx.Conn, link *tenancy.ParentLink, relation, filter string) (description string, err error) {
+	query := pg.FormatSQL(`SELECT t.@column@::text FROM @child@ t WHERE @filter@ AND t.@column@ IS NOT NULL AND NOT EXISTS (SELECT FROM @parent@ p WHERE @is_linked@)
+		AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.relation = @parent_name@ AND d.key = t.@column@::text)`, pg.Operands{
+		"column": link.Column.Quote(), "child": relation, "filter": filter, "parent": link.Parent.GetRelation(),
+		"is_linked": link.GetJoinCondition("t", "p"), "parent_name": pg.QuoteLiteral(link.Parent.Name.String()),
+	})
+	var parentKey string
+	// MATERIALIZED keeps the limit from selecting a plan that expects an early match.
+	err = conn.QueryRow(ctx, "WITH orphan AS MATERIALIZED ("+query+") TABLE orphan LIMIT 1", pgx.QueryExecModeExec).Scan(&parentKey)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return "", nil
+	} else if err != nil {
+		return "", fmt.Errorf("search %s for orphans: %w", link.Child.Name, err)
+	}
+	return fmt.Sprintf("%s = %s is not in %s", link.Column.Name, parentKey, link.Parent.Name), nil
 }

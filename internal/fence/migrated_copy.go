@@ -1,0 +1,41 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+// IsCopyMigrated reports whether `cellshift migrate` has written the cell's copy of tenant, which can then have rows that its owner never had.
+func IsCopyMigrated(ctx context.Context, querier pg.Querier, tenant domain.TenantKey) (isMigrated bool, err error) {
+	if err := querier.QueryRow(ctx, "SELECT EXISTS (SELECT FROM cellshift.migrated_copy WHERE tenant = $1)", tenant).Scan(&isMigrated); err != nil {
+		return false, fmt.Errorf("read whether a migration has written the copy of tenant %s: %w", tenant, err)
+	}
+	return isMigrated, nil
+}
+
+// ReportMigratedCopies calls report for each tenant whose copy a migration has written since report last succeeded for it.
+// No migration may be open on the cell.
+func ReportMigratedCopies(ctx context.Context, conn *pgx.Conn, report func(domain.TenantKey) error) error {
+	rows, _ := conn.Query(ctx, "SELECT tenant, array_agg(id::text) FROM cellshift.migrated_copy WHERE NOT is_reported GROUP BY tenant")
+	copies, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+		Tenant domain.TenantKey
+		IDs    []string
+	}])
+	if err != nil {
+		return fmt.Errorf("list the copies that a migration has written: %w", err)
+	}
+	for _, migrated := range copies {
+		if err := report(migrated.Tenant); err != nil {
+			return err
+		}
+		if _, err := conn.Exec(ctx, "UPDATE cellshift.migrated_copy SET is_reported = true WHERE tenant = $1 AND id = ANY ($2::text[]::uuid[])", migrated.Tenant, migrated.IDs); err != nil {
+			return fmt.Errorf("record the report of the migrated copy of tenant %s: %w", migrated.Tenant, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+-- A tenant can insert a shared row, and reference it only after a move. So the fence records the creator
+-- of every shared and immutable row, also while no tenant moves, and a move takes those rows along.
+
+-- Records a creator. A freeze waits for the transaction, whose row is then either copied or refused. Returns true if the tenant is exporting.
+CREATE OR REPLACE FUNCTION cellshift.add_creator(root oid, row_key text[], tenant_key text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+    current_state text := CASE WHEN cellshift.has_assignments() THEN cellshift.lock_tenant(tenant_key) ELSE 'active' END;
+BEGIN
+    IF current_state NOT IN ('active', 'exporting') THEN
+        PERFORM cellshift.raise_refusal(tenant_key, current_state);
+    END IF;
+    INSERT INTO cellshift.row_creator (relation, key, tenant) VALUES (root, row_key, tenant_key);
+    RETURN current_state = 'exporting';
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.record_creation(root oid, row_key text[], is_assigned boolean) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF current_setting('cellshift.checked_tenant', true) <> '' THEN
+        FOUND := cellshift.add_creator(root, row_key, current_setting('cellshift.checked_tenant'));
+    ELSIF cellshift.list_exporting_tenants() <> '{}' THEN
+        INSERT INTO cellshift.pending_creator VALUES (root, row_key, is_assigned);
+    END IF;
+END $$;
+
+-- Gives the record of a row the key new_key, or deletes it if that is NULL. A sequential scan would conflict with every SERIALIZABLE insert.
+CREATE OR REPLACE FUNCTION cellshift.change_creator_key(root oid, old_key text[], new_key text[]) RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+    WITH deleted AS (
+        DELETE FROM cellshift.row_creator WHERE ctid = (
+            SELECT ctid FROM cellshift.row_creator WHERE key = old_key COLLATE "C" AND relation::oid::bigint = root::bigint ORDER BY created_at DESC LIMIT 1 FOR UPDATE SKIP LOCKED)
+        RETURNING tenant)
+    INSERT INTO cellshift.row_creator (relation, key, tenant) SELECT root, new_key, tenant FROM deleted WHERE new_key IS NOT NULL;
+END $$;
+
+-- The only exporting tenant whose rows the transaction has written, or NULL. DDL locks every exporting tenant, and so names none.
+-- The result is kept for the statement, since reading pg_locks is slow.
+CREATE OR REPLACE FUNCTION cellshift.find_written_tenant() RETURNS text
+LANGUAGE plpgsql AS $$
+DECLARE
+    prefix text := date_part('epoch', statement_timestamp()) || ' ';
+    cached text := current_setting('cellshift.written_tenant', true);
+BEGIN
+    IF starts_with(cached, prefix) IS NOT TRUE THEN
+        WITH held AS MATERIALIZED (SELECT * FROM pg_locks WHERE pid = pg_backend_pid() AND granted)
+        SELECT set_config('cellshift.written_tenant', concat(prefix, CASE WHEN count(*) = 1 THEN min(tenant) END), true) INTO cached
+        FROM cellshift.ownership JOIN held ON locktype = 'advisory' AND objsubid = 1 AND (classid::bigint << 32 | objid::bigint) = cellshift.get_write_lock(tenant)
+        WHERE state = 'exporting' AND NOT EXISTS (
+            SELECT FROM held JOIN pg_class ON oid = relation WHERE relpersistence <> 't' AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'));
+    END IF;
+    RETURN nullif(substr(cached, length(prefix) + 1), '');
+END $$;
+
+-- Runs at commit, for a row that was inserted during an export before its transaction had named or written a tenant.
+CREATE OR REPLACE FUNCTION cellshift.check_creator() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    tenant_key text := nullif(current_setting('cellshift.checked_tenant', true), '');
+BEGIN
+    DELETE FROM cellshift.pending_creator WHERE ctid = NEW.ctid;
+    IF tenant_key IS NULL AND (current_setting('cellshift.migration', true) <> '') IS NOT TRUE THEN
+        tenant_key := cellshift.find_written_tenant();
+    END IF;
+    IF tenant_key IS NULL OR cellshift.quote_table(NEW.root) IS NULL THEN
+        RETURN NULL;
+    END IF;
+    IF cellshift.add_creator(NEW.root, NEW.key, tenant_key) THEN
+        INSERT INTO cellshift.assignment_request (id, tenant, relation, key, stage)
+        SELECT cellshift.generate_request_id(), tenant_key, cellshift.quote_table(NEW.root), NEW.key, 'created' WHERE NEW.is_assigned;
+    END IF;
+    RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'cellshift.pending_creator'::regclass AND tgname = 'check_creator') THEN
+        CREATE CONSTRAINT TRIGGER check_creator AFTER INSERT ON cellshift.pending_creator
+            INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION cellshift.check_creator();
+        ALTER TABLE cellshift.pending_creator ENABLE ALWAYS TRIGGER check_creator;
+    END IF;
+END $$;
+
+-- The WHEN clause of a shared table's trigger function that maintains row_creator. Both results are NULL for another table.
+CREATE OR REPLACE FUNCTION cellshift.create_creator_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT bound ? 'creator_key' THEN
+        RETURN;
+    END IF;
+    function_name := cellshift.create_guard_function('record_creator', bound, salt, 'old_key text[]; new_key text[];', cellshift.render_handler(
+        cellshift.render_statements(bound, $sql$IF TG_OP <> 'INSERT' THEN old_key := @OLD.creator_key@; END IF;
+    IF TG_OP <> 'DELETE' THEN new_key := @NEW.creator_key@; END IF;$sql$),
+        -- A migration can have dropped the key. The write must not fail for that.
+        cellshift.render_handler($sql$IF TG_OP <> 'INSERT' THEN old_key := cellshift.evaluate_template(cellshift.bind_definition(root), 'creator_key', OLD, NULL::text[]); END IF;
+    IF TG_OP <> 'DELETE' THEN new_key := cellshift.evaluate_template(cellshift.bind_definition(root), 'creator_key', NEW, NULL::text[]); END IF;$sql$, 'RETURN;'))
+        || format($sql$    IF TG_OP = 'INSERT' AND new_key IS NOT NULL THEN FOUND := cellshift.record_creation(root, new_key, %s) IS NULL;
+    ELSIF old_key IS DISTINCT FROM new_key THEN FOUND := cellshift.change_creator_key(root, old_key, new_key) IS NULL; END IF;$sql$, (bound ? 'assignment_key')::text));
+    branch := cellshift.render_guard_call($sql$TG_OP OPERATOR(pg_catalog.<>) 'INSERT' OR cellshift.has_assignments()
+            OR pg_catalog.current_setting('cellshift.checked_tenant', true) OPERATOR(pg_catalog.<>) ''$sql$, function_name, root);
+END $$;

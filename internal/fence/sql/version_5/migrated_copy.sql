@@ -1,0 +1,8 @@
+-- One row for each transaction of `cellshift migrate` that has written a tenant's fenced copy, until the cell owns the tenant or has
+-- deleted the copy. Such a copy can have rows that exist nowhere else. is_reported is true once the authority has outdated its audit.
+CREATE TABLE IF NOT EXISTS cellshift.migrated_copy (
+    tenant text COLLATE "C" NOT NULL,
+    id uuid NOT NULL DEFAULT gen_random_uuid(),
+    is_reported boolean NOT NULL DEFAULT false,
+    PRIMARY KEY (tenant, id)
+);

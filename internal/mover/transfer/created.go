@@ -1,0 +1,78 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// ListCreatedKeys returns those of keys whose immutable rows the tenant has created. It may reference them only after the move.
+func (applier *Applier) ListCreatedKeys(ctx context.Context, table *Table, keys []changelog.Key) ([]changelog.Key, error) {
+	source := table.Source
+	if source.Sharing != tenancy.SharingImmutable {
+		return nil, nil
+	}
+	return queryKeys(ctx, applier.Source, fmt.Sprintf("SELECT DISTINCT %s %s AND %s = %s", source.GetKeySQL(source.Key), source.getOwnedKeysSQL(keys),
+		source.GetCreatorExpression(source.GetAssignmentKey(Alias), source.Tenant), pg.QuoteLiteral(source.Tenant)))
+}
+
+// CopyCreatedRows gives the target the rows of a result of ListCreatedKeys, and their creator.
+func (applier *Applier) CopyCreatedRows(ctx context.Context, table *Table, created []changelog.Key) error {
+	target := table.Target
+	for page := range slices.Chunk(created, sharedPageSize) {
+		rowsSQL := target.getFromSQL(target.getKeyPredicate(target.Key, page))
+		present, err := queryKeys(ctx, applier.Target, "SELECT "+target.GetKeySQL(target.Key)+" "+rowsSQL)
+		slices.Sort(present)
+		missing := slices.DeleteFunc(slices.Clone(page), func(key changelog.Key) bool {
+			_, isPresent := slices.BinarySearch(present, key)
+			return isPresent
+		})
+		if err == nil && len(missing) > 0 {
+			err = applier.insertSharedRows(ctx, table, table.Source.Key, missing)
+		}
+		if err == nil {
+			err = applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+				_, err := conn.Exec(ctx, target.GetRecordCreatorSQL(target.Tenant, Alias, rowsSQL))
+				return err
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("copy the rows of %s that the tenant has created: %w", table.GetName(), err)
+		}
+	}
+	return nil
+}
+
+// copyAllCreatedRows is CopyCreatedRows for every immutable row of table that the tenant has created.
+func (applier *Applier) copyAllCreatedRows(ctx context.Context, table *Table) error {
+	recorded := changelog.Set{}
+	err := applier.Source.Use(ctx, func(conn *pgx.Conn) error {
+		return ForEachKey(ctx, conn, "SELECT array_replace(key, NULL, '') "+table.Source.GetCreatorRecordsSQL(table.Source.Tenant), func(key changelog.Key) error {
+			recorded.Add(changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: key})
+			return nil
+		})
+	})
+	if err == nil { // A migration can have changed the key since.
+		err = applier.RemoveInvalidChanges(ctx, recorded)
+	}
+	if err != nil {
+		return fmt.Errorf("list the rows of %s that the tenant has created: %w", table.GetName(), err)
+	}
+	_, keys := applier.Catalog.GroupKeys(recorded)
+	for page := range slices.Chunk(keys[table], sharedPageSize) {
+		created, err := applier.ListCreatedKeys(ctx, table, page)
+		if err == nil {
+			err = applier.CopyCreatedRows(ctx, table, created)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
