@@ -7,3 +7,11 @@ so `project.members` joined a tenant's table on the home, and a form then delete
 Django gives no hint for `User.objects.filter(project=...)`, which still needs `using("default")`.
 
 **Tests.** In `test/bugs`: `clients/rails-recipe-*` and `field/django-router-*`.
+
+## Found by a second check of clients
+
+| How it showed | Cause | Fix | Script in `clients/` |
+|---|---|---|---|
+| `membership.user` came from a replica, and `save()` undid a change of password. A regression of the fix above. | `db_for_read` gets the same hints for a foreign key and for a many-to-many manager. | Only a model with such a manager reads on the tenant's cell. Saving all columns of any object from there is refused. | `django-router-saves-outdated-user` |
+| `project.members.update()` used the old copy's memberships. | It ran on the home. No cell has both the current memberships and writable users. | It is refused, before a move too. | `django-router-updates-members-on-old-cell` |
+| A nested `with_tenant` left the outer block without a tenant. | It ended with `RESET`. | It restores the outer key, which it keeps on the connection. | `rails-recipe-loses-tenant-after-nested-block` |

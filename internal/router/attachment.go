@@ -124,6 +124,9 @@ func (a *attacher) tryAttach(info *sqlscan.Statement) error {
 		backend.Discard()
 		return a.retryUnavailable(group, standby, route, err)
 	}
+	if backend.NeedsHandOver() {
+		a.state.lastTenant = pinningTenant{}
+	}
 	a.isSynchronized = true
 	switch err := a.startHandOver(backend, standby != nil); {
 	case err == nil:

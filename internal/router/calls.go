@@ -60,10 +60,3 @@ func (tr *translator) admitCalls(info *sqlscan.Statement, sql string, arguments 
 	}
 	return nil
 }
-
-// restoreStartupSettings queues formatStartupAssignment's query, if there is one.
-func (tr *translator) restoreStartupSettings(info *sqlscan.Statement, sql string) {
-	if assignment := tr.settings.formatStartupAssignment(tr.group, info, sql); assignment != "" {
-		tr.sendInternal(pool.NewInternalStatement(assignment), noArguments, originRouter)
-	}
-}

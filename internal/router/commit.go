@@ -12,15 +12,26 @@ func (g readGuard) findCommitGuard(info *sqlscan.Statement, isGuarded bool) stri
 	case info.Kind != sqlscan.KindCommit || t.tenant == nil || t.isFailed || g.standby != nil:
 		return ""
 	case info.Flags.Has(sqlscan.FlagPreparesTransaction):
+		if !t.isExplicit && !t.hasSnapshot {
+			// The guard would begin a transaction block, without which the server prepares nothing.
+			return ""
+		}
 		// Only this cell can end the prepared transaction, so a cutover must wait for it.
 		return writerGuardSQL
+	case t.effects.Has(sqlscan.FlagNotifies) && (t.hasSnapshot || t.isExplicit && t.isStarted):
+		// The commit sends the notifications, and a cutover can have followed any earlier guard.
+		return notificationGuardSQL
 	case isGuarded || !t.isExplicit || !t.isStarted:
 		return ""
-	case t.effects.Has(sqlscan.FlagNotifies):
-		return "SELECT cellshift.check_owner(@key)"
 	default:
 		return commitGuardSQL
 	}
+}
+
+// needsImplicitCommitGuard reports whether notificationGuardSQL must precede the end of a Query or a Sync, which commits the transaction.
+func (g readGuard) needsImplicitCommitGuard() bool {
+	t := &g.transaction
+	return t.effects.Has(sqlscan.FlagNotifies) && t.tenant != nil && t.hasSnapshot && !t.isExplicit && !t.isSkipping && !t.isStandalone && g.standby == nil
 }
 
 // sendCommitGuard queues the guard of findCommitGuard, if there is one.

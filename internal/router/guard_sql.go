@@ -16,6 +16,8 @@ const (
 	admitSQL       = "cellshift.admit_tenant(@key, @max_wait, @epoch)"
 	commitSQL      = "cellshift.check_commit(@key)"
 	commitGuardSQL = "SELECT " + commitSQL
+	// notificationGuardSQL precedes the commit of a transaction that can have run NOTIFY, which check_commit cannot see.
+	notificationGuardSQL = "SELECT cellshift.check_owner(@key)"
 	// writerGuardSQL makes a freeze wait for the transaction as for one that has written.
 	writerGuardSQL = "SELECT cellshift.admit_copy(@key)"
 	// encodedKeySQL is independent of the client's encoding. ASCII keys avoid its cost.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"maps"
+	"regexp"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -12,6 +13,8 @@ import (
 
 // cellPrefix follows the @ of a database name that selects a cell instead of a tenant.
 const cellPrefix = "cell:"
+
+var encodedCellPrefixPattern = regexp.MustCompile(`^cell%3[Aa]`)
 
 // startupOptions are what a client asks for in its startup message.
 type startupOptions struct {
@@ -30,7 +33,7 @@ func parseStartupParameters(parameters map[string]string) (startupOptions, error
 	}
 	maps.Copy(settings, parameters)
 	options := startupOptions{tenantKey: settings[sqlscan.TenantSetting], settings: settings}
-	_, suffix, hasSuffix := strings.Cut(parameters["database"], "@")
+	suffix, hasSuffix := cutDatabaseName(parameters["database"])
 	switch cell, isCell := strings.CutPrefix(suffix, cellPrefix); {
 	case isCell && cell != "":
 		options.cell = domain.CellName(cell)
@@ -43,6 +46,15 @@ func parseStartupParameters(parameters map[string]string) (startupOptions, error
 		delete(settings, name)
 	}
 	return options, nil
+}
+
+// cutDatabaseName returns what follows the @ of name. node-postgres sends the @ and the colon of a URL's database without decoding them.
+func cutDatabaseName(name string) (suffix string, hasSuffix bool) {
+	if _, suffix, hasSuffix = strings.Cut(name, "@"); !hasSuffix {
+		_, suffix, hasSuffix = strings.Cut(name, "%40")
+		suffix = encodedCellPrefixPattern.ReplaceAllLiteralString(suffix, cellPrefix)
+	}
+	return suffix, hasSuffix
 }
 
 // parseOptions accepts -c name=value, -cname=value and --name=value.

@@ -76,10 +76,9 @@ type pinningTenant struct {
 	epoch  domain.Epoch
 }
 
-func (e *exchange) addPinningTenant() {
-	tenant := e.transaction.tenant
-	if tenant != nil && !slices.ContainsFunc(e.pinningTenants, func(known pinningTenant) bool { return known.tenant == tenant }) {
-		e.pinningTenants = append(e.pinningTenants, pinningTenant{tenant, tenant.GetRoute().Epoch})
+func (e *exchange) addPinningTenant(added pinningTenant) {
+	if added.tenant != nil && !slices.ContainsFunc(e.pinningTenants, func(known pinningTenant) bool { return known.tenant == added.tenant }) {
+		e.pinningTenants = append(e.pinningTenants, added)
 	}
 }
 

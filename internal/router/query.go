@@ -58,7 +58,7 @@ func (tr *translator) sendQuery(message wire.Message) error {
 	if err := tr.receiveResponses(); err != nil {
 		return err
 	}
-	tr.restoreStartupSettings(info, sql)
+	tr.sendFollowUps(info, sql)
 	return nil
 }
 

@@ -33,7 +33,7 @@ func (a *attacher) sampleRead(info *sqlscan.Statement, sql string, parameterType
 	select {
 	case current.reads <- pool.Read{
 		Tenant: current.key.tenant.Key, Settings: a.settings.current, SQL: sql, ParameterTypes: slices.Clone(parameterTypes), Arguments: slices.Clone(arguments),
-		Functions: sqlscan.ListCalledFunctions(sql, a.settings.parameters.HasBackslashEscapes),
+		Functions: sqlscan.ListCalledFunctions(a.settings.maskText(sql), a.settings.parameters.HasBackslashEscapes),
 	}:
 	default:
 	}

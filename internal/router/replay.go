@@ -189,6 +189,10 @@ func (s *session) repeatHistory() (isEqual bool, err error) {
 		// A rollback to a savepoint could keep a write that a failed transaction does not show.
 		return !h.hasStarted, nil
 	}
+	if !s.transaction.hasSnapshot {
+		// LOCK has the same effect on both cells, and the probe would take the snapshot too early.
+		return true, nil
+	}
 	s.round.isRepeatable = false
 	s.sendInternal(replayProbeStatement, noArguments, originReplayProbe)
 	if err := ignoreInterruption(s.receiveResponses()); err != nil {

@@ -9,9 +9,15 @@ var replayProbeStatement = pool.NewInternalStatement(`SELECT WHERE pg_catalog.pg
 		AND (locktype OPERATOR(pg_catalog.=) 'advisory' AND classid OPERATOR(pg_catalog.<>) ` + lockingReadClassSQL + `
 			OR locktype OPERATOR(pg_catalog.=) 'relation' AND mode OPERATOR(pg_catalog.<>) ALL ('{AccessShareLock, RowShareLock, RowExclusiveLock, SIReadLock}')))`)
 
-// sendReplayProbe precedes the guard of a transaction that has a history, because a refusal releases the locks.
+// needsReplayProbe reports whether the probe must precede the next guard, whose refusal releases the locks.
+// The probe takes the transaction's snapshot, so it must not run earlier than that.
+func (g readGuard) needsReplayProbe() bool {
+	h := g.history
+	return h != nil && !h.isReplaying && h.hasStarted && g.route != nil
+}
+
 func (g readGuard) sendReplayProbe() {
-	if h := g.history; h != nil && !h.isReplaying && h.hasStarted && g.route != nil {
+	if g.needsReplayProbe() {
 		g.sendInternal(replayProbeStatement, noArguments, originReplayProbe)
 	}
 }

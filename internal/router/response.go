@@ -32,6 +32,7 @@ const (
 	originBegin
 	originCommitGuard
 	originReplayProbe
+	originTenantCheck
 	// originHandOver stands for all the statements of a hand-over.
 	originHandOver
 )
@@ -257,6 +258,9 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 		return nil
 	case current.replacement != nil && (failure.Code == pgerrcode.SyntaxError || failure.Code == pgerrcode.InFailedSQLTransaction):
 		failure, message = current.replacement, wire.AppendError(nil, current.replacement)
+	case current.getOrigin() == originTenantCheck && failure.Code == pgerrcode.InvalidTextRepresentation && failure.Where == "":
+		failure = newComputedTenantError()
+		message = wire.AppendError(nil, failure)
 	case r.round.isReplayable && r.standby != nil && failure.Code != pgerrcode.QueryCanceled:
 		r.round.retry = retry{reason: retryOnPrimary}
 		return nil

@@ -38,9 +38,7 @@ func (tr *translator) sendScript(sql string, statements []sqlscan.Statement) err
 		}
 		return err
 	}
-	if t := &tr.transaction; t.isExplicit && !t.isFailed {
-		tr.guard.sendReplayProbe()
-	}
+	needsProbe := tr.transaction.isExplicit && !tr.transaction.isFailed && tr.guard.needsReplayProbe()
 	edited := &tr.script
 	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}
 	needsGuard, canReplay, readsTypes := tr.transaction.tenant != nil, !hasCopyIn(statements), false
@@ -50,17 +48,17 @@ func (tr *translator) sendScript(sql string, statements []sqlscan.Statement) err
 	for index := range statements {
 		info := &statements[index]
 		if needsGuard && info.Kind.AccessesData() {
-			needsGuard = false
-			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, tr.guard.formatGuard(statements, canReplay)})
-			edited.results = append(edited.results, originGuard)
+			if needsProbe {
+				edited.insertStatement(info.Start, replayProbeStatement.SQL+";", originReplayProbe)
+			}
+			needsGuard, needsProbe = false, false
+			edited.insertStatement(info.Start, tr.guard.formatGuard(statements, canReplay), originGuard)
 		}
 		if guard := tr.findFreezeGuard(info, sql[info.Start:info.End]); guard != "" {
-			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, tr.guard.formatInlineGuard(guard, 0)})
-			edited.results = append(edited.results, originGuard)
+			edited.insertStatement(info.Start, tr.guard.formatInlineGuard(guard, 0), originGuard)
 		}
 		if guard := tr.guard.findCommitGuard(info, !needsGuard); guard != "" {
-			edited.edits = append(edited.edits, scriptEdit{info.Start, info.Start, tr.guard.formatInlineGuard(guard, 0)})
-			edited.results = append(edited.results, originCommitGuard)
+			edited.insertStatement(info.Start, tr.guard.formatInlineGuard(guard, 0), originCommitGuard)
 		}
 		if info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback {
 			needsGuard, canReplay = tr.transaction.tenant != nil, false
@@ -75,10 +73,13 @@ func (tr *translator) sendScript(sql string, statements []sqlscan.Statement) err
 		if info.Kind == sqlscan.KindSetTenant {
 			tr.transaction.guard.hasSettings = false
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.End, tenantPlaceholderSQL})
-		} else if assignment := tr.settings.formatStartupAssignment(tr.group, info, sql[info.Start:info.End]); assignment != "" {
-			edited.edits = append(edited.edits, scriptEdit{info.End, info.End, "\n;" + assignment})
-			edited.results = append(edited.results, originRouter)
 		}
+		for _, next := range tr.listFollowUps(info, sql[info.Start:info.End]) {
+			edited.insertStatement(info.End, "\n;"+next.sql, next.source)
+		}
+	}
+	if tr.guard.needsImplicitCommitGuard() {
+		edited.insertStatement(statements[len(statements)-1].End, "\n;"+tr.guard.formatInlineGuard(notificationGuardSQL, 0), originCommitGuard)
 	}
 	tr.backend.Output, tr.backend.Unnamed = edited.appendQuery(tr.backend.Output), nil
 	query := tr.expectResponse(wire.Query, originClient)
@@ -172,6 +173,11 @@ func mayWrite(statements []sqlscan.Statement, isReadOnly bool) bool {
 
 func hasCopyIn(statements []sqlscan.Statement) bool {
 	return slices.ContainsFunc(statements, func(info sqlscan.Statement) bool { return info.Kind == sqlscan.KindCopyIn })
+}
+
+// insertStatement adds one statement of the router at offset, which must not be below that of an earlier edit.
+func (e *script) insertStatement(offset int, text string, source origin) {
+	e.edits, e.results = append(e.edits, scriptEdit{offset, offset, text}), append(e.results, source)
 }
 
 func (e *script) appendQuery(output []byte) []byte {

@@ -50,11 +50,11 @@ func (c *clientSettings) newInternalStatement(sql string) *pool.Statement {
 	return created
 }
 
-// formatStartupAssignment returns the query that must follow a statement which can reset settings, or "". group is that of its backend, if it accesses data.
+// formatStartupAssignments returns the statements that must follow one which can reset settings. group is that of its backend, if it accesses data.
 // On a direct connection they return to the client's startup values, but a backend was opened without those.
-func (c *clientSettings) formatStartupAssignment(group *pool.Group, info *sqlscan.Statement, sql string) string {
+func (c *clientSettings) formatStartupAssignments(group *pool.Group, info *sqlscan.Statement, sql string) []string {
 	if len(c.startup.Values) == 0 {
-		return ""
+		return nil
 	}
 	if info.Kind.AccessesData() {
 		values := c.selectStartupValues(findCallEffects(group, info, c.maskText(sql), c.parameters.HasBackslashEscapes).ResetSettings, false)
@@ -63,18 +63,15 @@ func (c *clientSettings) formatStartupAssignment(group *pool.Group, info *sqlsca
 			return c.current.Values[name] == "" || name == "role" && c.current.Values[name] == "none"
 		})
 		if len(values) == 0 {
-			return ""
+			return nil
 		}
-		return pool.FormatRestoration(values)
+		return []string{pool.FormatRestoration(values)}
 	}
 	if info.Argument == "" || info.Kind != sqlscan.KindSetup && info.Kind != sqlscan.KindSession {
-		return ""
+		return nil
 	}
 	values := c.selectStartupValues([]string{info.Argument}, info.Kind == sqlscan.KindSession)
-	if len(values) == 0 {
-		return ""
-	}
-	return pool.FormatAssignment(values, info.Flags.Has(sqlscan.FlagLocal))
+	return pool.FormatSetStatements(values, info.Flags.Has(sqlscan.FlagLocal))
 }
 
 // selectStartupValues returns those of resetNames. RESET ALL leaves the role and the session's user, and DISCARD ALL does not.

@@ -12,11 +12,16 @@ import (
 // allEffects makes recordSessionState read every kind of state.
 const allEffects = sqlscan.FlagChangesSettings | sqlscan.FlagMayPin
 
+// pinningEffects are those of a transaction that can have created state which pins its session.
+const pinningEffects = sqlscan.FlagMayPin | sqlscan.FlagHidesSettingName | sqlscan.FlagTakesSessionLock
+
 // stateKeeper gives backends up. It first reads the session state that can follow the client, and pins the session for any other.
 type stateKeeper struct {
 	*exchange
 	// poolClient has a lease on the last backend, until the client has recorded the state on it or cannot have left any.
 	poolClient pool.Client
+	// lastTenant is the one to which the state that recordSessionState finds belongs: that of the last transaction on the leased backend.
+	lastTenant pinningTenant
 	// hasHiddenSettings means that the backend can have a setting whose name the router does not know. It implies isPinned between transactions.
 	hasHiddenSettings bool
 	// hasReadSequenceState means that one of the session's statements could call currval or lastval. It is never cleared.
@@ -45,11 +50,13 @@ func (k *stateKeeper) finishBackendRound() error {
 		}
 		k.hasHiddenSettings = k.hasHiddenSettings || t.effects.Has(sqlscan.FlagHidesSettingName)
 		k.saveSessionTenant()
+		if t.tenant != nil {
+			k.lastTenant = pinningTenant{t.tenant, t.tenant.GetRoute().Epoch}
+		} else if k.isPinned || t.effects.Has(pinningEffects) {
+			k.lastTenant = pinningTenant{}
+		}
 		if err := k.recordSessionState(t.effects, t.customSettings); err != nil {
 			return err
-		}
-		if k.isPinned && t.effects.Has(sqlscan.FlagMayPin|sqlscan.FlagTakesAdvisoryLock) {
-			k.addPinningTenant()
 		}
 	}
 	k.relayBackendReports()
@@ -67,15 +74,8 @@ func (k *stateKeeper) relayBackendReports() {
 
 // recordSessionState asks an idle backend for the state that effects can have changed. An error ends the session.
 func (k *stateKeeper) recordSessionState(effects sqlscan.Flags, customSettings []string) error {
-	var err error
 	wasPinned := k.isPinned
-	if !wasPinned && effects.Has(sqlscan.FlagMayPin|sqlscan.FlagHidesSettingName) || wasPinned && effects.Has(sqlscan.FlagMayUnpin|sqlscan.FlagDefault) {
-		hasState := k.hasHiddenSettings
-		if !hasState {
-			hasState, err = k.backend.HasPinningState()
-		}
-		k.setPinned(hasState)
-	}
+	err := k.updatePinning(effects)
 	if err == nil && k.isPinned {
 		// A pinned session changes its tenant without attaching the backend again.
 		err = k.backend.ResetTenantAssignment()
@@ -99,10 +99,31 @@ func (k *stateKeeper) recordSessionState(effects sqlscan.Flags, customSettings [
 	return nil
 }
 
+// updatePinning pins or unpins the session after effects, and records lastTenant if they have added to its state.
+func (k *stateKeeper) updatePinning(effects sqlscan.Flags) (err error) {
+	hasState, addsState := k.isPinned, effects.Has(sqlscan.FlagMayPin|sqlscan.FlagHidesSettingName)
+	if !addsState && effects.Has(sqlscan.FlagTakesSessionLock) {
+		// After a later transaction, the tenant of a function's lock would be unknown.
+		if addsState, err = k.backend.HasSessionLock(); err != nil {
+			return err
+		}
+	}
+	// Code that can take a session lock can also release one.
+	if !k.isPinned && addsState || k.isPinned && effects.Has(sqlscan.FlagMayUnpin|sqlscan.FlagDefault|sqlscan.FlagTakesSessionLock) {
+		if hasState = k.hasHiddenSettings; !hasState {
+			hasState, err = k.backend.HasPinningState()
+		}
+	}
+	k.setPinned(hasState)
+	if hasState && addsState {
+		k.addPinningTenant(k.lastTenant)
+	}
+	return err
+}
+
 func (k *stateKeeper) setPinned(isPinned bool) {
 	if isPinned && !k.isPinned {
 		pinnedSessions.Inc()
-		k.addPinningTenant()
 	} else if !isPinned && k.isPinned {
 		pinnedSessions.Dec()
 		k.pinningTenants = nil

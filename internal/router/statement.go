@@ -112,7 +112,7 @@ func (tr *translator) newStatement(sql []byte, parameterTypes []uint32, isNamed 
 			created.AssignName(tr.getPrivateScope())
 		default:
 			created.settings = tr.settings.current
-			created.dependsOnSettings = slices.ContainsFunc(sqlscan.ListStrings(text.sql, tr.settings.parameters.HasBackslashEscapes),
+			created.dependsOnSettings = slices.ContainsFunc(sqlscan.ListStrings(tr.settings.maskText(text.sql), tr.settings.parameters.HasBackslashEscapes),
 				func(constant string) bool { return strings.ContainsAny(constant, "0123456789") })
 			created.AssignName(tr.settings.current.Scope)
 		}

@@ -203,7 +203,7 @@ func (s *tenantSelector) checkRestrictedQuery(info *sqlscan.Statement, sql strin
 	if err != nil {
 		return err
 	}
-	relations, functions := sqlscan.ListObjectNames(sql, s.settings.parameters.HasBackslashEscapes)
+	relations, functions := sqlscan.ListObjectNames(s.settings.maskText(sql), s.settings.parameters.HasBackslashEscapes)
 	rows, err := group.QueryPrimary(pg.FormatSQL(applicationObjectSQL, pg.Operands{
 		"relations": pool.EncodeTextArray(relations), "functions": pool.EncodeTextArray(functions), "first_user_oid": fmt.Sprint(wire.FirstUserOID),
 	}))

@@ -24,6 +24,10 @@ type transaction struct {
 	isFailed   bool
 	// isStarted means that the transaction cannot be rebuilt on another backend from prelude.
 	isStarted bool
+	// hasSnapshot means that a statement has accessed data since the last translated end of a transaction.
+	hasSnapshot bool
+	// isStandalone means that the last statement to access data can have committed by itself.
+	isStandalone bool
 	// isAborted means that the transaction's last event was an error or a rollback.
 	isAborted bool
 	// isSkipping means that messages are ignored until Sync, after an error.
@@ -94,20 +98,21 @@ func (tr *translator) recordProgress(info *sqlscan.Statement, sql string) {
 		t.isStarted = t.isStarted || len(t.prelude) >= maxPreludeLength
 		if !t.isStarted {
 			t.prelude = append(t.prelude, tr.settings.newInternalStatement(sql))
-			if assignment := tr.settings.formatStartupAssignment(tr.group, info, sql); assignment != "" {
+			for _, assignment := range tr.settings.formatStartupAssignments(tr.group, info, sql) {
 				t.prelude = append(t.prelude, pool.NewInternalStatement(assignment))
 			}
 		}
 	case sqlscan.KindCommit, sqlscan.KindRollback:
 		tr.round.mayCommit = tr.round.mayCommit || info.Kind == sqlscan.KindCommit
 		t.isExplicit, t.isReadOnly, t.isStarted, tr.round.isGuarded, t.guard.hasSettings = false, false, true, false, false
-		tr.round.hasTransactionEnd, t.isFailed = true, t.isBeginFailed
+		tr.round.hasTransactionEnd, t.isFailed, t.hasSnapshot = true, t.isBeginFailed, false
 		if info.Kind == sqlscan.KindRollback {
 			t.guard.recordRollback()
 		}
 	case sqlscan.KindSession, sqlscan.KindSetTenant, sqlscan.KindDeallocate:
 	default:
-		t.isStarted = true
+		t.isStarted, t.hasSnapshot = true, t.hasSnapshot || info.Kind.AccessesData()
+		t.isStandalone = info.Kind == sqlscan.KindStandalone && !t.isExplicit
 		tr.round.mayCommit = tr.round.mayCommit || !t.isExplicit
 	}
 }

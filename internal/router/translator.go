@@ -72,6 +72,9 @@ func (tr *translator) translateSync() error {
 		}
 	}
 	if tr.backend != nil && !tr.isSynchronized {
+		if tr.guard.needsImplicitCommitGuard() {
+			tr.guard.sendGuardStatement(guardForm{sql: notificationGuardSQL}, 0, originCommitGuard)
+		}
 		tr.sendSync()
 	}
 	err := tr.receiveResponses()

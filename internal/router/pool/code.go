@@ -43,7 +43,7 @@ type codeSummary struct {
 }
 
 // serverLocalFlags are the effects that reach only the sessions of one server.
-const serverLocalFlags = sqlscan.FlagNotifies | sqlscan.FlagTakesAdvisoryLock
+const serverLocalFlags = sqlscan.FlagNotifies | sqlscan.FlagTakesAdvisoryLock | sqlscan.FlagTakesSessionLock
 
 var unknownCode = &codeSummary{
 	risks: allRisks, plansHoldSettings: true, readEffects: CallEffects{Flags: serverLocalFlags}, writeEffects: CallEffects{Flags: serverLocalFlags},
@@ -59,18 +59,23 @@ type CallEffects struct {
 	ChangesProcess bool
 	// ReadsSequenceState includes SQL that the function does not show.
 	ReadsSequenceState bool
-	// Flags is a subset of FlagNotifies, FlagTakesAdvisoryLock, FlagHidesSettingName and FlagWritesUnfenced.
+	// Flags is a subset of serverLocalFlags, FlagMayUnpin, FlagHidesSettingName, FlagComputesSettingName and FlagWritesUnfenced.
 	Flags sqlscan.Flags
 }
 
 func newCallEffects(code string, scanned sqlscan.Statement) CallEffects {
 	effects := CallEffects{
-		Flags: scanned.Flags & (serverLocalFlags | sqlscan.FlagWritesUnfenced), ResetSettings: scanned.ResetSettings, ChangesProcess: scanned.Flags.Has(sqlscan.FlagChangesProcess),
+		Flags:         scanned.Flags & (serverLocalFlags | sqlscan.FlagWritesUnfenced | sqlscan.FlagMayUnpin | sqlscan.FlagComputesSettingName),
+		ResetSettings: scanned.ResetSettings, ChangesProcess: scanned.Flags.Has(sqlscan.FlagChangesProcess),
 		ReadsSequenceState: scanned.Flags.Has(sqlscan.FlagReadsSequenceState),
 		AssignsTenant:      slices.ContainsFunc(scanned.SetConfigCalls, func(call sqlscan.SetConfigCall) bool { return call.Name.Text == sqlscan.TenantSetting }),
 	}
 	if scanned.Flags.Has(sqlscan.FlagHidesSettingName | sqlscan.FlagRunsDynamicSQL) {
 		effects.NamePrefixes = append(sqlscan.ListSettingPrefixes(code), "")
+	}
+	if slices.ContainsFunc(scanned.SetConfigCalls, func(call sqlscan.SetConfigCall) bool { return call.Name.Parameter != 0 }) {
+		// The parameter is the function's.
+		effects.Flags |= sqlscan.FlagComputesSettingName
 	}
 	if rowSourcePattern.MatchString(code) {
 		effects.Flags |= scanned.Flags & sqlscan.FlagHidesSettingName

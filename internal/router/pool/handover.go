@@ -17,7 +17,8 @@ const (
 		OR EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
 		OR pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.<>) 0 AND cellshift.has_temporary_objects()
 		OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statement() WHERE from_sql)
-		OR EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE locktype OPERATOR(pg_catalog.=) 'advisory' AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid())`
+		OR ` + advisoryLockSQL
+	advisoryLockSQL = `EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE locktype OPERATOR(pg_catalog.=) 'advisory' AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid())`
 
 	// checkPosition is the number of statements of a hand-over up to and including its check.
 	checkPosition = 2
@@ -247,14 +248,19 @@ func newAssignment(count int) *Statement {
 	sql.WriteString(`SELECT pg_catalog.num_nulls(ARRAY[pg_catalog.pg_advisory_unlock_all()::pg_catalog.text,
 		pg_catalog.set_config('session_authorization', NULL, false), pg_catalog.set_config('role', NULL, false)`)
 	for index := range count {
-		fmt.Fprintf(&sql, ", pg_catalog.set_config(pg_catalog.convert_from($%d, 'UTF8'), pg_catalog.convert_from($%d, 'UTF8'), false)", 2*index+1, 2*index+2)
+		fmt.Fprintf(&sql, ", pg_catalog.set_config(pg_catalog.convert_from($%d, 'UTF8'), pg_catalog.convert_from($%d, %s), false)", 2*index+1, 2*index+2, valueEncodingSQL)
 	}
 	return NewInternalStatement(sql.String() + "])")
 }
 
 // HasPinningState reports whether an idle backend holds state that cannot be rebuilt on another.
-func (b *Backend) HasPinningState() (bool, error) {
-	rows, err := b.Query("SET LOCAL statement_timeout = 0; SELECT " + pinningStateSQL)
+func (b *Backend) HasPinningState() (bool, error) { return b.evaluateCondition(pinningStateSQL) }
+
+// HasSessionLock reports whether an idle backend holds an advisory lock.
+func (b *Backend) HasSessionLock() (bool, error) { return b.evaluateCondition(advisoryLockSQL) }
+
+func (b *Backend) evaluateCondition(condition string) (bool, error) {
+	rows, err := b.Query("SET LOCAL statement_timeout = 0; SELECT " + condition)
 	if err != nil {
 		return false, fmt.Errorf("read session state: %w", err)
 	}

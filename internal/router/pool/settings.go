@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"unicode/utf8"
 	"unique"
 
 	"github.com/jackc/pgerrcode"
@@ -15,6 +16,9 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
+
+// valueEncodingSQL is the encoding of Settings.Values. A database in SQL_ASCII accepts bytes that have no conversion.
+const valueEncodingSQL = "CASE WHEN pg_catalog.getdatabaseencoding() OPERATOR(pg_catalog.=) 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END"
 
 // guardSettings are assigned by the router's guard, and are no part of a client's state.
 var guardSettings = append([]string{"cellshift.max_wait_ms"}, tenantSettings...)
@@ -42,7 +46,7 @@ type Settings struct {
 // DefaultSettings are those of a new backend.
 var DefaultSettings = NewSettings(nil)
 
-// NewSettings takes ownership of values, which must be in UTF-8.
+// NewSettings takes ownership of values, which must be in UTF-8 unless the cells use SQL_ASCII.
 func NewSettings(values map[string]string) *Settings {
 	var pairs [][]byte
 	var scope strings.Builder
@@ -98,7 +102,11 @@ func FormatRestoration(values map[string]string) string {
 
 // EncodeText returns an SQL expression for UTF-8 text that is valid under every client encoding and quoting mode.
 func EncodeText(text string) string {
-	return "pg_catalog.convert_from(pg_catalog.decode('" + hex.EncodeToString([]byte(text)) + "', 'hex'), 'UTF8')"
+	encoding := "'UTF8'"
+	if !utf8.ValidString(text) {
+		encoding = valueEncodingSQL
+	}
+	return "pg_catalog.convert_from(pg_catalog.decode('" + hex.EncodeToString([]byte(text)) + "', 'hex'), " + encoding + ")"
 }
 
 // EncodeTextArray is EncodeText for an array. No element may contain a newline.
@@ -172,7 +180,7 @@ func (b *Backend) readSettings(query func(sql string) ([][]string, error), prefi
 	})
 	slices.Sort(names)
 	names = append(slices.Compact(names), "role", "session_authorization")
-	const encodedRow = `SELECT pg_catalog.encode(pg_catalog.convert_to(pg_catalog.concat(name, '=', pg_catalog.current_setting(name)), 'UTF8'), 'hex')`
+	const encodedRow = `SELECT pg_catalog.encode(pg_catalog.convert_to(pg_catalog.concat(name, '=', pg_catalog.current_setting(name)), ` + valueEncodingSQL + `), 'hex')`
 	rows, err := query(prefix + "RESET " + strings.Join(guardSettings, "; RESET ") + ";" +
 		encodedRow + `, true FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session'
 		AND name OPERATOR(pg_catalog.<>) ALL ('{transaction_isolation, transaction_read_only, transaction_deferrable}');` +

@@ -11,7 +11,7 @@ var settingPrefixPattern = regexp.MustCompile(`(?i)(?:'|\bset\s+(?:session\s+)?)
 var rawPlaceholderPattern = regexp.MustCompile(`%[\d$*-]*s`)
 
 // opaqueFlags are the effects of SQL whose text is not known.
-const opaqueFlags = FlagChangesSettings | FlagMayPin | FlagReadsSequenceState | FlagNotifies | FlagTakesAdvisoryLock
+const opaqueFlags = FlagChangesSettings | FlagMayPin | FlagReadsSequenceState | FlagNotifies | FlagTakesAdvisoryLock | FlagTakesSessionLock
 
 // ScanCode returns the effects on the session that a body in SQL or PL/pgSQL can have. It errs towards reporting them.
 func ScanCode(code string) Statement {

@@ -120,7 +120,7 @@ func (s *Statement) scanSessionEffect(name []byte, previous token, tokens *lexer
 	case "pg_temp":
 		s.Flags |= FlagMayPin
 	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared":
-		s.Flags |= FlagMayPin | FlagTakesAdvisoryLock
+		s.Flags |= FlagMayPin | FlagTakesAdvisoryLock | FlagTakesSessionLock
 	case "pg_notify":
 		s.Flags |= FlagNotifies
 	case "pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all":

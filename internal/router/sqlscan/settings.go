@@ -98,6 +98,9 @@ func (s *Statement) scanSetConfig(arguments lexer) {
 	if !call.Name.IsComputed && (call.Name.Parameter != 0 || call.Name.Text == TenantSetting) {
 		s.SetConfigCalls = append(s.SetConfigCalls, call)
 	}
+	if call.Name.IsComputed {
+		s.Flags |= FlagComputesSettingName
+	}
 	switch {
 	case !call.Name.IsComputed && call.Name.Text == TenantSetting:
 	case !call.IsLocal.IsComputed && IsTrue(call.IsLocal.Text):

@@ -99,6 +99,10 @@ const (
 	FlagEndsPrepared
 	// FlagWritesUnfenced marks a change that no trigger sees and a cutover must wait for: nextval, setval or REFRESH.
 	FlagWritesUnfenced
+	// FlagComputesSettingName marks a set_config, also for the transaction only, whose first argument is neither a constant nor a parameter.
+	FlagComputesSettingName
+	// FlagTakesSessionLock marks a call that can take an advisory lock which outlasts its transaction.
+	FlagTakesSessionLock
 )
 
 // Has reports whether any of the flags in mask is set.

@@ -11,7 +11,7 @@ var classifications = map[string]Statement{
 	"/* a /* b */ */ select 1 -- ; drop":  {Kind: KindSelect},
 	"SELECT temp FROM t FOR UPDATE":       {Kind: KindSelect, Flags: FlagMayReadRelation | FlagConditional | FlagNeedsPrimary},
 	"SELECT 'pg_advisory_lock', $$;$$":    {Kind: KindSelect},
-	"SELECT pg_advisory_lock(1)":          {Kind: KindSelect, Flags: FlagMayReadRelation | FlagMayPin | FlagTakesAdvisoryLock},
+	"SELECT pg_advisory_lock(1)":          {Kind: KindSelect, Flags: FlagMayReadRelation | FlagMayPin | FlagTakesAdvisoryLock | FlagTakesSessionLock},
 	"SELECT set_config('A.b', '1', true)": {Kind: KindSelect, Flags: FlagMayReadRelation | FlagLocal},
 	"SELECT set_config('A.b', f(1, true), false)": {
 		Kind: KindSelect, Flags: FlagMayReadRelation | FlagChangesSettings, CustomSettings: []string{"a.b"},
@@ -42,7 +42,7 @@ var classifications = map[string]Statement{
 	"CREATE LOCAL TEMP VIEW v AS SELECT":           {Kind: KindOther, Flags: FlagMayPin | FlagMayUnpin},
 	"DO $$ BEGIN PERFORM 1; END $$":                {Kind: KindOther, Flags: FlagConditional},
 	"DO LANGUAGE plpgsql 'BEGIN COMMIT; END'":      {Kind: KindStandalone, Flags: FlagConditional},
-	`SELECT "pg_advisory_lock"(1)`:                 {Kind: KindSelect, Flags: FlagMayReadRelation | FlagMayPin | FlagTakesAdvisoryLock},
+	`SELECT "pg_advisory_lock"(1)`:                 {Kind: KindSelect, Flags: FlagMayReadRelation | FlagMayPin | FlagTakesAdvisoryLock | FlagTakesSessionLock},
 	"SELECT set_config('a.' || 'b', '1', false)":   {Kind: KindSelect, Flags: FlagMayReadRelation | FlagChangesSettings | FlagHidesSettingName},
 	"SELECT current_setting('a.b'::text, true)":    {Kind: KindSelect, Flags: FlagMayReadRelation, ReadSettings: []string{"a.b"}},
 	"UPDATE pg_settings SET setting = 1":           {Kind: KindOther, Flags: FlagChangesSettings},

@@ -1,0 +1,61 @@
+package router
+
+import (
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+)
+
+const (
+	// restoreTenantSQL repeats the assignments of the guard.
+	restoreTenantSQL = "SELECT pg_catalog.set_config('cellshift.checked_tenant', pg_catalog.set_config('" + sqlscan.TenantSetting + "', @key@, true), true)"
+	// checkTenantSQL fails if the setting names another tenant than the router knows. Plain SQL has no RAISE, so a cast does.
+	checkTenantSQL = `SELECT (CASE WHEN pg_catalog.current_setting('` + sqlscan.TenantSetting + `', true) OPERATOR(pg_catalog.<>) ALL (ARRAY['', @key@])
+		THEN 'Cellshift: a statement has assigned the tenant under a computed name' ELSE '0' END)::pg_catalog.int4`
+)
+
+// followUp is a statement of the router that runs directly after one of the client, in the same transaction.
+type followUp struct {
+	sql    string
+	source origin
+}
+
+// listFollowUps returns the statements that correct or check the settings after info. recordProgress must have seen info.
+func (tr *translator) listFollowUps(info *sqlscan.Statement, sql string) (followUps []followUp) {
+	for _, assignment := range tr.settings.formatStartupAssignments(tr.group, info, sql) {
+		followUps = append(followUps, followUp{assignment, originRouter})
+	}
+	switch t := &tr.transaction; {
+	case info.Kind == sqlscan.KindSetup && info.Flags.Has(sqlscan.FlagDefault) && t.hasSnapshot && t.tenant != nil:
+		// No guard precedes the deferred triggers and held cursors of the statements before RESET ALL.
+		return append(followUps, followUp{t.formatTenantSQL(restoreTenantSQL), originRouter})
+	case t.effects.Has(sqlscan.FlagComputesSettingName) && info.Kind.AccessesData() && !t.isStandalone &&
+		(info.Flags | findCallEffects(tr.group, info, tr.settings.maskText(sql), tr.settings.parameters.HasBackslashEscapes).Flags).Has(sqlscan.FlagComputesSettingName):
+		return append(followUps, followUp{t.formatTenantSQL(checkTenantSQL), originTenantCheck})
+	default:
+		return followUps
+	}
+}
+
+func (tr *translator) sendFollowUps(info *sqlscan.Statement, sql string) {
+	for _, next := range tr.listFollowUps(info, sql) {
+		tr.sendInternal(pool.NewInternalStatement(next.sql), noArguments, next.source)
+	}
+}
+
+// formatTenantSQL gives template the tenant's key, which is empty without a tenant.
+func (t *transaction) formatTenantSQL(template string) string {
+	key := ""
+	if t.tenant != nil {
+		key = string(t.tenant.Key)
+	}
+	return pg.FormatSQL(template, pg.Operands{"key": pool.EncodeText(key)})
+}
+
+func newComputedTenantError() *pgconn.PgError {
+	return addHint(newError(pgerrcode.FeatureNotSupported, "the statement has assigned %s under a computed name, which the router cannot follow", sqlscan.TenantSetting),
+		"Name the tenant in an earlier statement, with SET or with set_config and a constant name.")
+}
