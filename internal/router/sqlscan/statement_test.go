@@ -43,7 +43,7 @@ var classifications = map[string]Statement{
 	"DO $$ BEGIN PERFORM 1; END $$":                {Kind: KindOther, Flags: FlagConditional},
 	"DO LANGUAGE plpgsql 'BEGIN COMMIT; END'":      {Kind: KindStandalone, Flags: FlagConditional},
 	`SELECT "pg_advisory_lock"(1)`:                 {Kind: KindSelect, Flags: FlagMayReadRelation | FlagMayPin | FlagTakesAdvisoryLock | FlagTakesSessionLock},
-	"SELECT set_config('a.' || 'b', '1', false)":   {Kind: KindSelect, Flags: FlagMayReadRelation | FlagChangesSettings | FlagHidesSettingName},
+	"SELECT set_config('a.' || 'b', '1', false)":   {Kind: KindSelect, Flags: FlagMayReadRelation | FlagChangesSettings | FlagHidesSettingName | FlagComputesSettingName},
 	"SELECT current_setting('a.b'::text, true)":    {Kind: KindSelect, Flags: FlagMayReadRelation, ReadSettings: []string{"a.b"}},
 	"UPDATE pg_settings SET setting = 1":           {Kind: KindOther, Flags: FlagChangesSettings},
 	"SET LOCAL TIME ZONE LOCAL":                    {Kind: KindSetup, Flags: FlagLocal, Argument: "timezone"},
