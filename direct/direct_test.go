@@ -143,11 +143,21 @@ func TestClient(t *testing.T) {
 		require.NoError(t, increment(ctx, client, "5"))
 		require.NoError(t, cluster.Cells[0].Crash(ctx))
 		require.NoError(t, cluster.Cells[0].Start(ctx))
-		cluster.ForTest(t).WaitUntil(func(ctx context.Context) error { return increment(ctx, client, "5") })
-
 		admin, err := pg.Connect(ctx, cluster.GetAdminDSN(1))
 		require.NoError(t, err)
 		defer pg.Close(admin)
+		// The restart may have been a restore.
+		cluster.ForTest(t).WaitUntil(func(ctx context.Context) error {
+			err := increment(ctx, client, "5")
+			require.Error(t, err)
+			if direct.IsRefused(err) {
+				return nil
+			}
+			return err
+		})
+		require.NoError(t, fence.ConfirmServer(ctx, admin))
+		require.NoError(t, increment(ctx, client, "5"))
+
 		require.NoError(t, fence.ForceSeal(ctx, admin, "5", 2, "cell-2"))
 		require.True(t, direct.IsRefused(increment(ctx, client, "5")))
 	})

@@ -49,6 +49,44 @@ func TestStandbyRefusesReadsAfterSeal(t *testing.T) {
 	f.execute(standby, "SELECT cellshift.check_owner('2')")
 }
 
+func TestStandbyOfAManagedCellServesOnlyWhatItHasReceived(t *testing.T) {
+	t.Parallel()
+	const neighbourCheck = "SELECT cellshift.check_owner('2')"
+	f, _, standby := newReplicatedFixture(t)
+	require.NoError(t, fence.ConfirmServer(f.ctx, f.admin))
+	require.NoError(t, fence.WaitForStandbys(f.ctx, f.admin))
+	requireServed := func() {
+		// A loaded machine can make the replay exceed the wait.
+		for err := f.try(standby, neighbourCheck); err != nil; err = f.try(standby, neighbourCheck) {
+			f.requireRefusal(err, fence.StateUnconfirmed)
+		}
+	}
+	requireServed()
+
+	f.execute(standby, "SELECT pg_wal_replay_pause()")
+	for f.queryText(standby, "pg_get_wal_replay_pause_state()") != "paused" {
+		time.Sleep(time.Millisecond)
+	}
+	f.execute(f.app, neighbourWrite)
+	f.waitUntil("EXISTS (SELECT FROM pg_stat_replication WHERE flush_lsn >= '" + f.queryText(f.admin, "pg_current_wal_flush_lsn()") + "')")
+	f.requireRefusal(f.try(standby, neighbourCheck), fence.StateUnconfirmed)
+	f.execute(standby, "SELECT pg_wal_replay_resume()")
+	requireServed()
+
+	f.execute(standby, "ALTER SYSTEM SET primary_conninfo = ''")
+	f.execute(standby, "SELECT pg_reload_conf()")
+	for f.queryText(standby, "SELECT count(*) FROM pg_stat_wal_receiver") != "0" {
+		time.Sleep(time.Millisecond)
+	}
+	f.requireRefusal(f.try(standby, neighbourCheck), fence.StateUnconfirmed)
+	// The session and its plans outlive the promotion.
+	f.execute(standby, "SELECT pg_promote()")
+	f.requireRefusal(f.try(standby, "SET LOCAL cellshift.max_wait_ms = 0; "+neighbourWrite), fence.StateUnconfirmed)
+	f.requireRefusal(f.try(standby, "SELECT cellshift.check_owner('2', 0)"), fence.StateUnconfirmed)
+	require.NoError(t, fence.ConfirmServer(f.ctx, standby))
+	f.execute(standby, neighbourCheck+"; "+neighbourWrite)
+}
+
 func TestSealFailsIfAStandbyDoesNotReplayIt(t *testing.T) {
 	t.Parallel()
 	f, _, standby := newReplicatedFixture(t)

@@ -355,6 +355,25 @@ func TestRouterThatHasMissedAMoveAsksOtherCellsAfterARestore(t *testing.T) {
 	f.requireCell(0, f.connectClient("app@2"))
 }
 
+func TestUnconfirmedServerIsNotUsedWhileAnotherCellIsSilent(t *testing.T) {
+	f, server := newServerFixture(t, pgtest.Options{})
+	require.NoError(t, fence.ConfirmServer(f.ctx, f.admins[0]))
+	restore := f.copyDisk(server)
+	f.moveTenantUnannounced()
+	f.executeSQL(f.admins[1], incrementSQL, "ALTER FUNCTION cellshift.find_later_epochs RENAME TO unavailable")
+	restore()
+	time.Sleep(2 * time.Second)
+	conn, err := f.tryConnectUnmanaged("app@1")
+	if err == nil {
+		_, err = f.runExtended(conn, counterSQL)
+		pg.Close(conn)
+	}
+	require.ErrorContains(t, err, "no controller has confirmed the server")
+	f.executeSQL(f.admins[1], "ALTER FUNCTION cellshift.unavailable RENAME TO find_later_epochs")
+	f.connectUntilServed("1", "1")
+	f.executeSQL(f.connectUntilServed("2", "0"), "UPDATE item SET n = 1 WHERE org_id = '2'")
+}
+
 func TestRouterAsksACellAgainThatDidNotAnswerAfterARestore(t *testing.T) {
 	f, server := newServerFixture(t, pgtest.Options{})
 	restore := f.copyDisk(server)

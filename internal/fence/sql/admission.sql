@@ -23,6 +23,10 @@ END $$;
 
 SELECT cellshift.revoke_admissions(NULL);
 
+-- Returns true, or raises a refusal: see confirmed_server.sql. On a confirmed primary, the planner reduces it to a constant.
+CREATE OR REPLACE FUNCTION cellshift.require_confirmed_server() RETURNS boolean
+LANGUAGE sql RETURN cellshift.is_server_confirmed() OR cellshift.require_current_plan(cellshift.is_admission_current(0, cellshift.wait_for_confirmation()));
+
 -- Defines are_admissions_enabled. It is true only on this major version of the server, on which the installer has tested the domain checked_generation.
 CREATE OR REPLACE FUNCTION cellshift.set_admissions_enabled(is_enabled boolean) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -97,7 +101,7 @@ BEGIN
     FOUND := pg_catalog.set_config('cellshift.max_wait_ms', max_wait_ms::pg_catalog.text, true) IS NULL;
     SELECT (SELECT generations[0] FROM cellshift.admission_generation) INTO generation FROM cellshift.ownership AS o
     WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid
-        AND o.state OPERATOR(pg_catalog.=) 'active' AND o.epoch OPERATOR(pg_catalog.>=) minimum_epoch AND cellshift.require_confirmed_server()
+        AND o.state OPERATOR(pg_catalog.=) 'active' AND o.epoch OPERATOR(pg_catalog.>=) minimum_epoch AND cellshift.is_server_confirmed()
         AND (o.epoch OPERATOR(pg_catalog.<=) 2 OR NOT cellshift.has_returned($1));
     IF NOT FOUND THEN
         RETURN cellshift.resolve_admission($1, minimum_epoch);

@@ -1,72 +1,128 @@
--- A cell that is restored to a time before a move shows the tenant as its own. So a server that is recognizably a copy
--- serves no tenant until a controller has sealed those that have left. A restart and a failover need no controller.
+-- A server that has started or been promoted may have missed a seal, and cannot tell: a restored snapshot equals the disk after a crash.
+-- So it serves no tenant until a controller has sealed those that have left. Meanwhile it trusts only a router, which has checked its route.
 
--- The calling server, as a row of confirmed_server. No tool can copy the time at which a file's inode last changed.
-CREATE OR REPLACE FUNCTION cellshift.describe_server() RETURNS cellshift.confirmed_server
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    directory_time timestamptz;
-BEGIN
-    BEGIN
-        directory_time := (pg_stat_file('PG_VERSION')).change;
-    EXCEPTION WHEN insufficient_privilege OR feature_not_supported OR undefined_function OR undefined_file THEN
-        NULL;
-    END;
-    RETURN ROW(true, (SELECT (pg_control_system()).system_identifier || '/' || oid FROM pg_database WHERE datname = current_database()),
-        cellshift.get_timeline(), directory_time, pg_postmaster_start_time(), to_regclass('cellshift.ownership')::oid);
-END $$;
+CREATE OR REPLACE FUNCTION cellshift.get_database_id() RETURNS text
+LANGUAGE sql RETURN (SELECT (pg_control_system()).system_identifier || '/' || oid FROM pg_database WHERE datname = current_database());
 
--- Whether a server in recovery has reached its primary's position since it started. A recovery from an archive has not.
-CREATE OR REPLACE FUNCTION cellshift.has_reached_primary() RETURNS boolean
+CREATE OR REPLACE FUNCTION cellshift.is_current_incarnation(start_time timestamptz, timeline integer) RETURNS boolean
+LANGUAGE sql RETURN NOT pg_is_in_recovery() AND start_time = pg_postmaster_start_time() AND timeline = cellshift.get_timeline();
+
+CREATE OR REPLACE FUNCTION cellshift.raise_unconfirmed(cause text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF pg_last_xact_replay_timestamp() > pg_postmaster_start_time() THEN
-        RETURN true;
-    END IF;
-    RETURN coalesce((pg_stat_get_wal_receiver()).latest_end_lsn <= pg_last_wal_replay_lsn(), false);
-EXCEPTION WHEN feature_not_supported OR undefined_function OR internal_error THEN
-    RETURN true; -- A managed service whose replicas share the primary's storage lacks these functions.
-END $$;
-
--- Returns true, or raises a refusal. It is IMMUTABLE so that the planner evaluates it: no plan outlives its server, and a plan that fails is not cached.
-CREATE OR REPLACE FUNCTION cellshift.require_confirmed_server() RETURNS boolean
-LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    confirmed cellshift.confirmed_server;
-    actual cellshift.confirmed_server;
-    difference text;
-BEGIN
-    SELECT * INTO confirmed FROM cellshift.confirmed_server;
-    actual := cellshift.describe_server();
-    difference := CASE
-        -- pg_restore creates constraints after it has loaded all rows.
-        WHEN to_regclass('cellshift.ownership_pkey') IS NULL THEN 'table cellshift.ownership'
-        WHEN confirmed.singleton IS NULL THEN NULL
-        WHEN pg_is_in_recovery() AND NOT cellshift.has_reached_primary() THEN 'recovery state'
-        WHEN actual.database_id <> confirmed.database_id THEN 'system identifier or database OID'
-        WHEN actual.ownership_oid <> confirmed.ownership_oid THEN 'table cellshift.ownership'
-        WHEN pg_is_in_recovery() OR actual.start_time = confirmed.start_time THEN NULL
-        -- A promoted standby has replayed a commit that was made while it ran. A recovery from an archive has not.
-        WHEN pg_last_xact_replay_timestamp() > actual.start_time THEN NULL
-        WHEN actual.timeline <> confirmed.timeline THEN 'timeline'
-        WHEN actual.directory_time <> confirmed.directory_time THEN 'data directory' END;
-    IF difference IS NULL THEN
-        RETURN true;
-    END IF;
     RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', CONSTRAINT = 'cellshift_fence',
-        MESSAGE = format('this cell may have been restored, because its %s has changed, and no Cellshift controller has confirmed its tenants yet', difference),
+        MESSAGE = 'ownership is not confirmed on this server, which may have missed a move: ' || cause,
         DETAIL = json_build_object('tenant', coalesce(current_setting('cellshift.tenant', true), ''), 'state', 'unconfirmed', 'owner', '', 'epoch', 0)::text,
         HINT = 'Retry the transaction. In a copy that no controller manages, run DELETE FROM cellshift.confirmed_server as an administrator.';
 END $$;
 
+-- False on a standby, and on a primary that no controller has confirmed. It raises a refusal in a restored dump, whose rows may be incomplete.
+-- It is IMMUTABLE so that the planner evaluates it: no plan outlives its server, and a plan that fails is not cached.
+CREATE OR REPLACE FUNCTION cellshift.is_server_confirmed() RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    confirmed cellshift.confirmed_server;
+    difference text;
+BEGIN
+    SELECT * INTO confirmed FROM cellshift.confirmed_server;
+    difference := CASE
+        -- pg_restore creates constraints after it has loaded all rows.
+        WHEN to_regclass('cellshift.ownership_pkey') IS NULL THEN 'table cellshift.ownership'
+        WHEN confirmed.database_id <> cellshift.get_database_id() THEN 'system identifier or database OID'
+        WHEN confirmed.ownership_oid <> to_regclass('cellshift.ownership')::oid THEN 'table cellshift.ownership' END;
+    IF difference IS NOT NULL THEN
+        PERFORM cellshift.raise_unconfirmed(format('its %s has changed, and no Cellshift controller has confirmed its tenants yet', difference));
+    END IF;
+    RETURN confirmed.singleton IS NULL OR cellshift.is_current_incarnation(confirmed.start_time, confirmed.timeline);
+END $$;
+
+-- True once a standby streams, and has replayed all that it knew of at the call. A cutover waits until each streaming standby has received its seal.
+CREATE OR REPLACE FUNCTION cellshift.wait_for_received_wal(deadline timestamptz) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    call_time timestamptz := clock_timestamp();
+    receiver record;
+    target_lsn pg_lsn;
+BEGIN
+    SELECT * INTO receiver FROM pg_stat_get_wal_receiver();
+    IF receiver.status IS DISTINCT FROM 'streaming' OR receiver.latest_end_lsn IS NULL
+        OR call_time - receiver.last_msg_receipt_time > nullif(current_setting('wal_receiver_timeout')::interval, '0') THEN
+        RETURN false;
+    END IF;
+    target_lsn := greatest(receiver.flushed_lsn, receiver.latest_end_lsn);
+    WHILE pg_last_wal_replay_lsn() < target_lsn LOOP
+        -- The primary can have flushed a part of a record, for whose rest the replay then waits.
+        EXIT WHEN clock_timestamp() > call_time + interval '20 ms' AND pg_last_wal_receive_lsn() >= target_lsn
+            AND EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE backend_type = 'startup' AND wait_event = 'RecoveryWalStream');
+        IF clock_timestamp() >= deadline THEN
+            RETURN false;
+        END IF;
+        PERFORM pg_sleep(0.001);
+    END LOOP;
+    RETURN true;
+EXCEPTION WHEN feature_not_supported OR undefined_function OR internal_error THEN
+    RETURN true; -- A managed service whose replicas share the primary's storage lacks these functions.
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.require_current_standby() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    statement_time text := date_part('epoch', statement_timestamp())::numeric;
+BEGIN
+    -- A query can call is_owned for each row.
+    IF current_setting('cellshift.standby_check', true) IS DISTINCT FROM statement_time THEN
+        IF NOT cellshift.wait_for_received_wal(least(cellshift.get_write_deadline(), statement_timestamp() + interval '1 second')) THEN
+            PERFORM cellshift.raise_unconfirmed('it is in recovery, and does not stream from its primary or lags behind it');
+        END IF;
+        PERFORM set_config('cellshift.standby_check', statement_time, true);
+    END IF;
+END $$;
+
+-- Runs where is_server_confirmed was false at planning. It raises a refusal unless the caller may proceed. If the confirmation
+-- is newer than the transaction, whose plans can then lack its seals, the result is the admission generation. Otherwise it is NULL.
+CREATE OR REPLACE FUNCTION cellshift.wait_for_confirmation() RETURNS bigint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    confirmed cellshift.confirmed_server;
+BEGIN
+    IF current_setting('cellshift.checks_routes', true) = 'on' AND current_setting('cellshift.tenant', true) <> '' THEN
+        RETURN NULL;
+    ELSIF pg_is_in_recovery() THEN
+        PERFORM cellshift.require_current_standby();
+        RETURN NULL;
+    END IF;
+    LOOP
+        SELECT * INTO confirmed FROM cellshift.confirmed_server;
+        EXIT WHEN NOT FOUND OR cellshift.is_current_incarnation(confirmed.start_time, confirmed.timeline);
+        IF cellshift.uses_transaction_snapshot() OR clock_timestamp() >= cellshift.get_write_deadline() THEN
+            PERFORM cellshift.raise_unconfirmed('it has started or been promoted, and no Cellshift controller has confirmed its tenants since');
+        END IF;
+        PERFORM pg_sleep(0.01);
+    END LOOP;
+    RETURN CASE WHEN confirmed.confirmation_time >= transaction_timestamp() THEN (SELECT generations[0] FROM cellshift.admission_generation) END;
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.require_current_plan(is_current boolean) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT is_current THEN
+        PERFORM cellshift.raise_unconfirmed('a controller has corrected its tenants during this transaction');
+    END IF;
+    RETURN true;
+END $$;
+
 CREATE OR REPLACE FUNCTION cellshift.is_server_recorded() RETURNS boolean
-LANGUAGE sql RETURN EXISTS (SELECT FROM cellshift.confirmed_server WHERE confirmed_server IS NOT DISTINCT FROM cellshift.describe_server());
+LANGUAGE sql RETURN EXISTS (SELECT FROM cellshift.confirmed_server WHERE cellshift.is_current_incarnation(start_time, timeline)
+    AND database_id = cellshift.get_database_id() AND ownership_oid = to_regclass('cellshift.ownership')::oid);
 
 -- The commit waits for no standby: one that loses it needs a confirmation of its own anyway.
 CREATE OR REPLACE FUNCTION cellshift.confirm_server() RETURNS void
 LANGUAGE sql AS $$
     SELECT set_config('synchronous_commit', 'local', true);
-    INSERT INTO cellshift.confirmed_server SELECT * FROM cellshift.describe_server() ON CONFLICT (singleton) DO UPDATE
-    SET database_id = excluded.database_id, timeline = excluded.timeline, directory_time = excluded.directory_time, start_time = excluded.start_time,
-        ownership_oid = excluded.ownership_oid;
+    INSERT INTO cellshift.confirmed_server (database_id, timeline, start_time, ownership_oid, confirmation_time)
+    VALUES (cellshift.get_database_id(), cellshift.get_timeline(), pg_postmaster_start_time(), to_regclass('cellshift.ownership')::oid, clock_timestamp())
+    ON CONFLICT (singleton) DO UPDATE SET database_id = excluded.database_id, timeline = excluded.timeline, start_time = excluded.start_time,
+        ownership_oid = excluded.ownership_oid, confirmation_time = excluded.confirmation_time;
 $$;
+
+DROP FUNCTION IF EXISTS cellshift.describe_server();

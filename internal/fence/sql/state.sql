@@ -164,8 +164,10 @@ BEGIN
     IF max_wait_ms IS NOT NULL THEN
         FOUND := pg_catalog.set_config('cellshift.max_wait_ms', max_wait_ms::pg_catalog.text, true) IS NULL;
     END IF;
+    -- This can wait, so the state needs a later snapshot.
+    FOUND := cellshift.require_confirmed_server();
     SELECT o.state, o.timeline, o.epoch INTO visible_state, confirmed_timeline, known_epoch FROM cellshift.ownership AS o
-    WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid AND cellshift.require_confirmed_server();
+    WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid;
     -- The transaction can outlast a whole move. It still sees the tenant's rows (list_hidden_tenants), and the shared rows that it creates are the tenant's (assign_new_row).
     FOUND := pg_catalog.set_config('cellshift.checked_tenant', $1, true) IS NULL;
     -- A tenant that has returned has moved twice.

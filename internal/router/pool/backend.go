@@ -48,7 +48,7 @@ type Backend struct {
 	Status byte
 	// Parameters are the values that the server has reported.
 	Parameters Parameters
-	// IsStandby reports that the server was in recovery when it last said so.
+	// IsStandby reports that the server was in recovery at the login. Such a backend has not been checked for use after a promotion.
 	IsStandby bool
 	// Unnamed is the statement that the server's unnamed statement holds, or nil.
 	Unnamed *Statement
@@ -98,6 +98,8 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	// PGOPTIONS, PGTZ and PGTARGETSESSIONATTRS of the router's environment must not reach its clients.
 	config.RuntimeParams, config.ValidateConnect = pg.GetKeepaliveSettings(), nil
 	config.RuntimeParams["application_name"] = query.Get("application_name")
+	// An unconfirmed server serves such a session's tenant. openCheckedBackend justifies that before a client gets the backend.
+	config.RuntimeParams["cellshift.checks_routes"] = "on"
 	// The server then ends a statement whose connection the router has closed.
 	config.RuntimeParams["client_connection_check_interval"] = "500ms"
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -146,7 +148,7 @@ func (b *Backend) RecordParameter(message wire.Message) {
 func (b *Backend) setParameter(name, value string) {
 	if name == "in_hot_standby" {
 		// A client must see one primary, whichever server runs its statement.
-		b.IsStandby, value = value == "on", "off"
+		b.IsStandby, value = b.IsStandby || value == "on", "off"
 	}
 	b.dates.recordParameter(name)
 	b.Parameters.Set(name, value)

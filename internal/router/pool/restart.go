@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/routes"
@@ -23,33 +25,65 @@ type serverStart struct {
 	mutex sync.Mutex
 	// startTime is compared only for equality.
 	startTime  string
+	isStandby  bool
 	admissions *admissionCache
 }
 
-// openCheckedBackend opens a backend. A server that has started since the last one can have been restored to a time before a move, which
-// its guard finds only if the router knows of that move. So a router that is cut off from the controllers first asks the other cells.
+// openCheckedBackend opens a backend. A server that has started or been promoted since the last one can have missed a move,
+// which its guard finds only if the router knows of that move.
 func (p *Pool) openCheckedBackend() (*Backend, error) {
 	backend, err := p.logIn()
 	if err != nil {
 		return nil, err
 	}
+	if err := p.checkServerStart(backend); err != nil {
+		_ = backend.Close() // The check's error is the cause.
+		return nil, fmt.Errorf("check the start of %s: %w", p.target.host, err)
+	}
+	return backend, nil
+}
+
+func (p *Pool) checkServerStart(backend *Backend) error {
 	rows, err := backend.Query("SELECT pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())")
 	if err != nil {
-		_ = backend.Close() // The query's error is the cause.
-		return nil, fmt.Errorf("read the start time of %s: %w", p.target.host, err)
+		return err
 	}
 	p.serverStart.mutex.Lock()
 	defer p.serverStart.mutex.Unlock()
-	if group := p.catalog.group; p.serverStart.startTime != rows[0][0] && !group.routes.IsCurrent() {
-		if silentCells := group.findLaterEpochs(p.ctx, p.target, nil); len(silentCells) > 0 {
-			go group.repeatEpochQueries(p.ctx, p.target, silentCells)
+	if p.serverStart.startTime != rows[0][0] || p.serverStart.isStandby != backend.IsStandby {
+		if err := p.checkRoutes(backend); err != nil {
+			return err
 		}
-	}
-	if p.serverStart.startTime != rows[0][0] {
-		p.serverStart.startTime, p.serverStart.admissions = rows[0][0], &admissionCache{}
+		p.serverStart.startTime, p.serverStart.isStandby, p.serverStart.admissions = rows[0][0], backend.IsStandby, &admissionCache{}
 	}
 	backend.admissions = p.serverStart.admissions
-	return backend, nil
+	return nil
+}
+
+// checkRoutes makes a router that is cut off from the controllers ask the other cells for later moves. It fails if one is silent,
+// unless a controller has confirmed the server. A standby's reads wait for its primary, and so rest on the primary's check.
+func (p *Pool) checkRoutes(backend *Backend) error {
+	group := p.catalog.group
+	if group.routes.IsCurrent() {
+		return nil
+	}
+	silentCells := group.findLaterEpochs(p.ctx, p.target, nil)
+	if len(silentCells) == 0 {
+		return nil
+	}
+	if !backend.IsStandby {
+		// A schema of format version 4 lacks the function, and refuses by its own rules.
+		rows, err := backend.Query("SELECT cellshift.is_server_confirmed()")
+		if err != nil && !pg.HasCode(err, pgerrcode.UndefinedFunction) {
+			return err
+		}
+		if err == nil && rows[0][0] != "t" {
+			return fmt.Errorf("no controller has confirmed the server since its start, and cells %q, to which a tenant may have moved, do not answer", silentCells)
+		}
+	}
+	// A server that is restored with its memory counts as confirmed.
+	go group.repeatEpochQueries(p.ctx, p.target, silentCells)
+	return nil
 }
 
 // repeatEpochQueries asks cells until each has answered, or the routes are current again.
