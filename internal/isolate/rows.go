@@ -20,6 +20,7 @@ const listUnownedTablesSQL = `
 WITH fenced AS MATERIALIZED (
     SELECT DISTINCT COALESCE(pg_partition_root(t.tgrelid), t.tgrelid)::oid AS oid
     FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid WHERE p.pronamespace = 'cellshift'::regnamespace AND NOT starts_with(p.proname, 'global_trigger_')
+      AND COALESCE(pg_partition_root(t.tgrelid), t.tgrelid) NOT IN (SELECT relation FROM cellshift.fenced_table WHERE definition ? 'is_local')
 )
 SELECT format('%I.%I', n.nspname, c.relname),
        columns.names,

@@ -252,7 +252,7 @@ BEGIN
             AND NOT (candidate.is_global AND candidate.source ~* E'\\mreturn\\s+null\\M');
         -- A trigger that reads only global rows decides on a replica as it does here.
         CONTINUE WHEN candidate.is_global AND NOT EXISTS (SELECT FROM cellshift.fenced_table JOIN pg_class ON oid = relation
-            WHERE lower(relname) = ANY (regexp_split_to_array(lower(candidate.source), E'\\W+')));
+            WHERE NOT definition ? 'is_reference' AND lower(relname) = ANY (regexp_split_to_array(lower(candidate.source), E'\\W+')));
         RAISE EXCEPTION 'rows of global table % cannot be deleted, because trigger % on % could keep them on another cell', root, candidate.tgname, candidate.relation USING
             ERRCODE = 'object_not_in_prerequisite_state', HINT = 'Mark the row as inactive instead. Or let the trigger admit such deletions on every cell, with '
                 '`cellshift migrate`: it must not refuse or skip a row while current_setting(''cellshift.deletes_global_rows'', true) is ''on''.';
