@@ -10,7 +10,7 @@ import (
 )
 
 // FindArrival returns how the owner got the tenant. It is nil after the rollback of a move that an earlier release has started.
-// StartMove stores the result, because it replaces the move from which that is derived.
+// StartMove and PurgeCopies store the result, because they change the move from which that is derived.
 func (t Tenant) FindArrival() *authorityv1.Arrival {
 	if t.GetCell() == "" {
 		return t.GetArrival() // ForgetCell has stored that of the removed owner.

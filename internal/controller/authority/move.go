@@ -245,10 +245,10 @@ func (t Tenant) PurgeCopies() error {
 		t.setPhase(cellshiftv1.Phase_PHASE_DONE)
 		return nil
 	}
+	t.Arrival = t.FindArrival()
 	t.addInterruptedCopyAudit()
 	if phase := t.Move.GetPhase(); phase != cellshiftv1.Phase_PHASE_MOVED && phase != cellshiftv1.Phase_PHASE_DONE {
 		// The copies stem from an earlier move, which must not appear as having been aborted and then done.
-		t.Arrival = t.FindArrival()
 		t.Move = &cellshiftv1.Move{
 			Id: NewID(), Tenant: string(t.Key), Source: t.RetainedCells[len(t.RetainedCells)-1], Target: t.Cell,
 			Options: &cellshiftv1.MoveOptions{}, CreateTime: timestamppb.Now(),
