@@ -13,6 +13,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/catalog"
+	"github.com/cellshift/cellshift/internal/mover/delay"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
@@ -28,8 +29,6 @@ const (
 	maxErrorTimeout       = 15 * time.Minute
 	// diskFullTimeout applies until the move is ready. It is short because the copy is the likely cause, and the cell's tenants cannot write.
 	diskFullTimeout = 25 * time.Second
-	// nominalCopyBytesPerSecond converts the copied bytes, which outlive a mover's restart, to a duration.
-	nominalCopyBytesPerSecond = 10_000_000
 	// errorResetInterval is the time without a recurrence after which an error counts as resolved.
 	errorResetInterval = time.Minute
 )
@@ -97,7 +96,7 @@ func (classifier *errorClassifier) recordError(err error, progress *cellshiftv1.
 		resetInterval = diskFullTimeout // No outage ends its series, so two short incidents would count as one.
 	}
 	if series.count == 0 || hasProgressed || now.Sub(series.latestAt) > resetInterval && !isStalled {
-		workDuration := max(now.Sub(classifier.jobStartedAt), time.Duration(progress.GetBytesCopied()/nominalCopyBytesPerSecond)*time.Second)
+		workDuration := max(now.Sub(classifier.jobStartedAt), delay.GetCopyDuration(progress))
 		series = errorSeries{firstAt: now, deadline: now.Add(getErrorTimeout(err, workDuration, isReady))}
 	}
 	series.count++

@@ -9,8 +9,11 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/delay"
 	"github.com/cellshift/cellshift/internal/mover/replicate"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 )
 
 // replicateTenant returns nil after a cutover. It keeps the source's log flowing into the spool
@@ -21,7 +24,15 @@ func (job *job) replicateTenant(ctx context.Context) error {
 	defer func() { shared.Release() }()
 	classifier := newErrorClassifier(time.Now())
 	return job.retryWork(ctx, job.keepInheritedImport(func(ctx context.Context, current *assignment) (err error) {
-		defer func() { err = classifier.classifyError(err, job.getProgress(), time.Now()) }()
+		defer func() {
+			if _, isBlocked := errors.AsType[*transfer.BlockedError](err); isBlocked {
+				err = cmp.Or(replication.Delays.RecordWait(delay.KindOther, "the end of this error: "+err.Error(), time.Now()), err)
+			}
+			err = classifier.classifyError(err, job.getProgress(), time.Now())
+		}()
+		if !current.GetPaused() {
+			ctx = fence.WithWaitLimit(ctx, replication.Delays.LimitTransactionWait)
+		}
 		if dsn := domain.DSN(current.GetSource().GetDsn()); shared.DSN != dsn {
 			shared.Release()
 			shared = job.mover.cells.RetainReader(dsn)
@@ -29,9 +40,11 @@ func (job *job) replicateTenant(ctx context.Context) error {
 		if err := replication.BeginPreflight(ctx); err != nil {
 			return err
 		}
-		stopReports := changelog.ReportSlotBlockers(ctx, domain.CellName(current.GetSource().GetName()), shared.DSN, job.status.SetWaitingFor)
-		reader, err := shared.GetReader(ctx, func(ctx context.Context) error { return job.mover.sendHeartbeat(ctx, false) })
-		stopReports()
+		var reader *changelog.Reader
+		err = changelog.WatchSlotCreation(ctx, domain.CellName(current.GetSource().GetName()), shared.DSN, job.status.SetWaitingFor, func(ctx context.Context) (err error) {
+			reader, err = shared.GetReader(ctx, func(ctx context.Context) error { return job.mover.sendHeartbeat(ctx, false) })
+			return err
+		})
 		if err != nil {
 			return fmt.Errorf("cell %s: %w", current.GetSource().GetName(), err)
 		}
@@ -51,11 +64,12 @@ func (job *job) replicateTenant(ctx context.Context) error {
 
 func (job *job) newReplication() *replicate.Replication {
 	config := job.mover.config
+	getSpecification := func() *cellshiftv1.Replication { return job.assignment.Load().GetReplication() }
 	return replicate.New(replicate.Job{
 		Lease: job.lease, JobLease: job.jobLease, Authority: config.Authority, Logger: job.logger, Status: &job.status,
 		ChunkBytes: config.ChunkBytes, DefersIndexes: config.DefersIndexes, CopiesFromStandbys: config.CopiesFromStandbys, Updated: job.updated,
-		GetSpecification: func() *cellshiftv1.Replication { return job.assignment.Load().GetReplication() },
-		GetProgress:      job.getProgress, GetJobCount: job.mover.getJobCount,
+		Delays:           &delay.Limiter{GetSpecification: getSpecification, GetProgress: job.getProgress, Logger: job.logger},
+		GetSpecification: getSpecification, GetProgress: job.getProgress, GetJobCount: job.mover.getJobCount,
 		SendHeartbeat: func(ctx context.Context) error { return job.mover.sendHeartbeat(ctx, false) },
 	})
 }

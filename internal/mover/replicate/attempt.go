@@ -194,9 +194,11 @@ func isAttemptRepeatable(err error) bool {
 // verified for the reverse job, so that a revert need not wait for the copy audit. The records apply only if the cutover
 // commits, when the two copies are equal; otherwise the source's next run or cleanup deletes them.
 func (run *run) prepareReverseJob(ctx context.Context) error {
-	stopReports := changelog.ReportSlotBlockers(ctx, run.target.Name, run.target.DSN, run.Status.SetWaitingFor)
-	incarnation, err := changelog.EnsureSlot(ctx, run.target.Control)
-	stopReports()
+	var incarnation changelog.Incarnation
+	err := changelog.WatchSlotCreation(ctx, run.target.Name, run.target.DSN, run.Status.SetWaitingFor, func(ctx context.Context) (err error) {
+		incarnation, err = changelog.EnsureSlot(ctx, run.target.Control)
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,8 @@ const (
 	maxHoldDuration = 4 * time.Second
 	// The interval between interventions doubles from initialInterventionInterval to maxAttemptDelay.
 	initialInterventionInterval = time.Second
+	// maxInterventionCount limits how often one request of a cutover holds the tenant's writes, unless it may cancel the long ones.
+	maxInterventionCount = 9
 	// maxWriterAge is the longest that a write may wait, so that no intervention can outlast an older writer.
 	maxWriterAge = 5 * time.Second
 	// writerAgeLifetime is how long the greatest age of a writer describes the tenant.
@@ -76,12 +78,16 @@ func (history *writerHistory) recordWriter(age time.Duration, now time.Time) {
 	}
 }
 
+func (history *writerHistory) mayIntervene(now time.Time) bool {
+	return history.interventionCount < maxInterventionCount && !now.Before(history.nextInterventionAt)
+}
+
 // chooseIntervention applies while there is a long writer.
 func (schedule cutoverSchedule) chooseIntervention(now time.Time) intervention {
 	switch history := schedule.writers; {
 	case schedule.mayCancelWriters(now):
 		return schedule.chooseCancellationStep(now)
-	case now.Sub(history.blockedSince) < interventionDelay || now.Before(history.nextInterventionAt) || history.greatestAge >= maxWriterAge:
+	case now.Sub(history.blockedSince) < interventionDelay || !history.mayIntervene(now) || history.greatestAge >= maxWriterAge:
 		return interventionNone
 	case history.interventionCount%(holdsPerLongFreeze+1) == holdsPerLongFreeze && history.greatestAge < schedule.limits.GetMaxLockTimeout():
 		return interventionLongFreeze
@@ -143,7 +149,10 @@ func (loop *roundLoop) checkWriters(ctx context.Context) error {
 	}
 	schedule.writers.hasUncancellable = slices.ContainsFunc(writers, isUncancellable)
 	schedule.recordWriters(oldestAge, loop.state.isTargetPrepared, time.Now())
-	return nil
+	if oldestAge < abandonedWriterTimeout {
+		return nil
+	}
+	return loop.cancelAbandonedWriters(ctx)
 }
 
 // sampleWriters returns all of the tenant's writers, the oldest first.

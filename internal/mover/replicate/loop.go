@@ -53,7 +53,7 @@ func (run *run) prepareRoundLoop(ctx context.Context) (*roundLoop, error) {
 // runSteps returns errMoved after a committed cutover.
 func (loop *roundLoop) runSteps(ctx context.Context) error {
 	for {
-		loop.schedule.cancelWritersAfter = time.Duration(loop.GetSpecification().GetCancelWritersAfterMs()) * time.Millisecond
+		loop.schedule.cancelWritersAfter = loop.Delays.GetCancellationDelay()
 		if err := loop.executeStep(ctx, chooseStep(loop.state, loop.getJobState(), time.Now())); err != nil {
 			return err
 		}
@@ -72,6 +72,9 @@ func (loop *roundLoop) executeStep(ctx context.Context, next step) error {
 		}
 		return loop.advanceRound(ctx)
 	case actionWait:
+		if err := loop.limitWait(ctx, next.reason); err != nil {
+			return err
+		}
 		return loop.waitForNextRound(ctx, next.reason)
 	case actionRecordPhase:
 		return loop.setPhase(ctx, next.phase)
@@ -87,6 +90,7 @@ func (loop *roundLoop) executeStep(ctx context.Context, next step) error {
 		loop.Status.PublishVerification()
 		return loop.setPhase(ctx, cellshiftv1.Phase_PHASE_READY)
 	case actionWaitForPermission:
+		loop.Delays.ResetTotals()
 		loop.schedule, loop.state.isTargetPrepared, loop.state.closedGate = cutoverSchedule{}, false, deferredCheck{}
 		if !loop.specification.GetIsReverse() { // The gate then has nothing to do when the cutover is requested.
 			if _, err := loop.vacuumTarget(ctx); err != nil {
@@ -135,7 +139,7 @@ func (loop *roundLoop) advanceRound(ctx context.Context) error {
 		startedAt: start, hasConverged: loop.schedule.recordRound(start, latest.duration),
 		chunkPhase: loop.tracker.GetPhase(), isComplete: latest.isComplete && latest.batch.IsComplete(), changesPerSecond: changesPerSecond,
 		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: latest.getSubtreeWait(),
-		needsEdgeHold: loop.edges.CanHoldHelp(latest.subtrees, maxWriterAge),
+		needsEdgeHold: loop.edges.CanHoldHelp(latest.subtrees, maxWriterAge), subtreeBlocker: latest.subtrees.FindBlocker(),
 	}
 	// The verifier sets the flag before the tracker learns of the repair, so it is read after the phase.
 	loop.state.needsOrphanSearch = loop.hasRepaired.Swap(false) || loop.state.needsOrphanSearch

@@ -16,6 +16,7 @@ import (
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/delay"
 	"github.com/cellshift/cellshift/internal/mover/progress"
 )
 
@@ -26,6 +27,7 @@ type Job struct {
 	Authority cellshiftv1connect.WorkServiceClient
 	Logger    *slog.Logger
 	Status    *progress.Status
+	Delays    *delay.Limiter
 	// ChunkBytes, DefersIndexes and CopiesFromStandbys are as in the mover's configuration.
 	ChunkBytes                        int64
 	DefersIndexes, CopiesFromStandbys bool

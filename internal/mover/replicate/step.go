@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/fence"
 )
 
 // roundState is everything that the round loop of one run has learned.
@@ -41,6 +42,8 @@ type roundOutcome struct {
 	// missingReference prevents the phase READY, and subtreeWait and longWriter prevent an attempt.
 	missingReference, subtreeWait, longWriter *waitReason
 	isReported, areWritersChecked             bool
+	// subtreeBlocker is the transaction that subtreeWait names.
+	subtreeBlocker *fence.Transaction
 	// needsEdgeHold is true if new pending keys keep blocking the cutover.
 	needsEdgeHold bool
 }
@@ -124,7 +127,7 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 	next, attemptAt := interventionNone, now
 	if latest.longWriter != nil && !job.schedule.writers.blockedSince.IsZero() {
 		next = job.schedule.chooseIntervention(now)
-	} else if latest.needsEdgeHold && !now.Before(job.schedule.writers.nextInterventionAt) {
+	} else if latest.needsEdgeHold && job.schedule.writers.mayIntervene(now) {
 		next = interventionHold
 	}
 	if next == interventionHold {
