@@ -189,6 +189,30 @@ BEGIN
     PERFORM set_config('cellshift.is_installing', '', true);
 END $$;
 
+-- Raises disk_full unless the volumes of tablespaces have room for byte_counts. Those and the WAL's must then keep a tenth of their size,
+-- or 1 GiB, free. PostgreSQL does not report free space, so this runs df. The command has no input but numbers.
+CREATE OR REPLACE FUNCTION cellshift_admin.check_free_space(tablespaces oid[], byte_counts bigint[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lc_messages = 'C' AS $$
+DECLARE
+    directories text;
+    kilobyte_counts text;
+    failure_detail text;
+BEGIN
+    SELECT string_agg(CASE WHEN spcname = 'pg_default' THEN 'base' ELSE 'pg_tblspc/' || oid || '/.' END, ' '), string_agg((byte_count / 1024)::text, ' ')
+    INTO directories, kilobyte_counts FROM unnest(tablespaces, byte_counts) AS needed(oid, byte_count) JOIN pg_tablespace USING (oid) WHERE byte_count >= 0;
+    EXECUTE format('COPY (SELECT WHERE false) TO PROGRAM %L', format($sh$df -Pk pg_wal/. %s | awk -v counts='0 %s' '
+        BEGIN { split(counts, needed) }
+        NR > 1 { total[$6] += needed[NR - 1]; if ($4 - total[$6] < ($2 / 10 < 1048576 ? $2 / 10 : 1048576)) is_full = 1 }
+        END { exit (NR < 2 ? 1 : is_full ? 28 : 0) }'$sh$, directories, kilobyte_counts));
+EXCEPTION WHEN external_routine_exception THEN
+    GET STACKED DIAGNOSTICS failure_detail = PG_EXCEPTION_DETAIL;
+    IF failure_detail LIKE '%exit code 28' THEN
+        RAISE disk_full USING MESSAGE = format('a volume lacks the space for %s of rows and a margin of a tenth of its size, at most 1 GiB',
+            (SELECT pg_size_pretty(sum(byte_count)) FROM unnest(byte_counts) AS byte_count));
+    END IF;
+    RAISE feature_not_supported USING MESSAGE = 'the server cannot run df and awk', DETAIL = failure_detail;
+END $$;
+
 -- ALTER DEFAULT PRIVILEGES can have granted the functions to other roles.
 DO $$
 DECLARE
@@ -199,7 +223,7 @@ BEGIN
     EXECUTE format('REVOKE ALL ON SCHEMA cellshift_admin FROM %1$s; REVOKE ALL ON ALL FUNCTIONS IN SCHEMA cellshift_admin FROM %1$s;
         GRANT USAGE ON SCHEMA cellshift_admin TO PUBLIC;
         GRANT EXECUTE ON FUNCTION cellshift_admin.evaluate_row, cellshift_admin.execute_pending_statement TO PUBLIC;
-        GRANT EXECUTE ON FUNCTION cellshift_admin.reconcile, cellshift_admin.execute_as_owner TO %2$s', grantees, cellshift_admin.get_role());
+        GRANT EXECUTE ON FUNCTION cellshift_admin.reconcile, cellshift_admin.check_free_space, cellshift_admin.execute_as_owner TO %2$s', grantees, cellshift_admin.get_role());
     -- `cell prepare` creates this function.
     IF to_regproc('cellshift_admin.flush_file_system') IS NOT NULL THEN
         EXECUTE format('GRANT EXECUTE ON FUNCTION cellshift_admin.flush_file_system TO %s', cellshift_admin.get_role());

@@ -61,7 +61,8 @@ func (c *controller) newAPIHandler() *http.ServeMux {
 	mount := func(path string, handler http.Handler) { mux.Handle(path, c.authorizeRequests(handler)) }
 	mount(cellshiftv1connect.NewRouteServiceHandler(routeService{c}, options))
 	mount(cellshiftv1connect.NewWorkServiceHandler(workService{c}, options))
-	mount(cellshiftv1connect.NewOperatorServiceHandler(operatorService{c}, options, connect.WithInterceptors(connect.UnaryInterceptorFunc(c.interceptOperator))))
+	mount(cellshiftv1connect.NewOperatorServiceHandler(operatorService{c}, options,
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.refuseChangesOnFullDisk), connect.UnaryInterceptorFunc(c.interceptOperator))))
 	return mux
 }
 

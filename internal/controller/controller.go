@@ -129,6 +129,7 @@ func (c *controller) run(ctx context.Context, api *atomic.Pointer[http.ServeMux]
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	workers.Go(func() { c.fleet.RunRecovery(ctx, c.config.CutoverTimeout, c.metrics.countRecovery) })
+	workers.Go(func() { c.maintainDiskReserve(ctx) })
 	workers.Go(func() { c.sampleProgress(ctx) })
 	workers.Go(func() { c.publishLatencies(ctx) })
 	workers.Go(func() {

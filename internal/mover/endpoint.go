@@ -44,6 +44,7 @@ func (job *job) openEndpoints(ctx context.Context, current *assignment) (source,
 		target.Close()
 		return nil, nil, err
 	}
+	source.WALBudgetBytes, target.WALBudgetBytes = current.GetLimits().GetWalBudgetBytes(), current.GetLimits().GetWalBudgetBytes()
 	return source, target, nil
 }
 

@@ -84,7 +84,7 @@ func TestTenantListEstimatesSizeAndWriteRate(t *testing.T) {
 
 func TestSlotIsDroppedAtItsBudgetAndWhenUnusedWithEveryMoverDead(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, testcluster.WithSingleNodes())
+	c := startCluster(t, testcluster.WithSingleNodes(), testcluster.WithSetting("max_slot_wal_keep_size", "64MB"))
 	_, err := c.API.Operator.StartMove(t.Context(), &cellshiftv1.StartMoveRequest{Tenant: "1", Target: "cell-2", Options: &cellshiftv1.MoveOptions{
 		Cutover: cellshiftv1.CutoverMode_CUTOVER_MODE_MANUAL, NoReverse: true, Limits: &cellshiftv1.Limits{WalBudgetBytes: 32 << 20},
 	}})

@@ -19,6 +19,7 @@ import (
 func TestMoveThatFillsTheTargetFailsAndFreesItsSpace(t *testing.T) {
 	t.Parallel()
 	if !canMount() {
+		require.Empty(t, os.Getenv("CI"), "CI must provide a mount namespace")
 		t.Skip("the test needs a mount namespace")
 	}
 	cluster := testcluster.Start(t, testcluster.WithSingleNodes())
@@ -38,6 +39,16 @@ func TestMoveThatFillsTheTargetFailsAndFreesItsSpace(t *testing.T) {
 	pgtest.Exec(t, cluster.GetAppDSN(2), "SET default_tablespace = volume;"+schema+"INSERT INTO orgs VALUES (3)")
 	cluster.RegisterCells("root: {table: orgs, key: id}\ndefault_columns: [org]")
 
+	cluster.MustRun("move", "start", "1", "--to", "cell-2", "--unthrottled")
+	require.Contains(t, cluster.WaitForPhase("1", cellshiftv1.Phase_PHASE_FAILED).GetError(), "a volume lacks the space")
+
+	// The cell cannot measure its free space, as on a managed service, and then gets too large a capacity.
+	const dropFunctionSQL = "DROP FUNCTION cellshift_admin.check_free_space"
+	pgtest.Exec(t, cluster.GetAdminDSN(2), dropFunctionSQL)
+	cluster.MustRun("move", "start", "1", "--to", "cell-2", "--unthrottled")
+	require.Contains(t, cluster.WaitForPhase("1", cellshiftv1.Phase_PHASE_FAILED).GetError(), "the free space of cell cell-2 is unknown")
+	cluster.MustRun("cell", "add", "cell-2", "--dsn", string(cluster.GetAdminDSN(2)), "--capacity", "1TB")
+	pgtest.Exec(t, cluster.GetAdminDSN(2), dropFunctionSQL)
 	cluster.MustRun("move", "start", "1", "--to", "cell-2", "--unthrottled")
 	require.Contains(t, cluster.WaitForPhase("1", cellshiftv1.Phase_PHASE_FAILED).GetError(), "No space left on device")
 	pgtest.Exec(t, cluster.GetAppDSN(2), "INSERT INTO log SELECT i, 3, repeat('x', 1000) FROM generate_series(1, 15000) i")

@@ -14,6 +14,7 @@ import (
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/test/testcluster"
 )
 
 const (
@@ -29,7 +30,7 @@ func TestSourceStaysWithinTheWALBudgetWhileTheTargetIsDown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			budget := selectSize[int64](8<<20, 128<<20)
-			e := newEnvironment(t, environmentOptions{})
+			e := newEnvironment(t, environmentOptions{cluster: []testcluster.Option{testcluster.WithSetting("max_slot_wal_keep_size", fmt.Sprint(2*budget>>20, "MB"))}})
 			clients := e.startTraffic(selectSize(100.0, 1000.0))
 			epoch := e.prepareMove(&cellshiftv1.Limits{WalBudgetBytes: budget})
 			endOutage := e.beginOutage(2)

@@ -20,7 +20,7 @@ import (
 // Source: https://github.com/pgdogdev/pgdog/issues/914
 func TestSlotOfADeadMoverIsDroppedAtTheWALBudget(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, application{})
+	f := newFixture(t, application{}, testcluster.WithSetting("max_slot_wal_keep_size", "16MB"))
 	f.startReadyMove("--wal-budget", "8MiB")
 	f.Kill(moverName)
 	f.execSQL(source, incrementSQL)

@@ -32,6 +32,8 @@ type Endpoint struct {
 	Catalog *catalog.Catalog
 	// TenancyDigest is the SHA-256 of the tenancy file to which Catalog is bound.
 	TenancyDigest []byte
+	// WALBudgetBytes is the most WAL that the job may retain on the cell.
+	WALBudgetBytes int64
 
 	loaded *loadedCatalog
 }
@@ -104,7 +106,7 @@ func (endpoint *Endpoint) NewOldReaderReport(setWaitingFor func(description stri
 func NewPreflightRequest(tenant domain.TenantKey, source, target *Endpoint, policy cellshiftv1.CollisionPolicy) preflight.Request {
 	maxSessions := min(source.Capacity.getPreflightCount(), target.Capacity.getPreflightCount(), getTransactionLimit((*tenancy.Table).GetScanLockCount, source, target))
 	return preflight.Request{
-		Tenant: tenant, OnCollision: policy, MaxSessions: maxSessions,
+		Tenant: tenant, OnCollision: policy, MaxSessions: maxSessions, WALBudgetBytes: source.WALBudgetBytes,
 		SourceName: source.Name, Source: source.Preflights, SourceSchema: source.Catalog.Schema,
 		TargetName: target.Name, Target: target.Preflights, TargetSchema: target.Catalog.Schema, Comparisons: &target.Comparisons,
 		SourceFenceCheck: &source.FenceCheck, TargetFenceCheck: &target.FenceCheck,

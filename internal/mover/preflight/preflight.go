@@ -36,6 +36,8 @@ type Request struct {
 	Job remap.Job
 	// IsRevert allows a target with an older major version, on which the tenant has run before.
 	IsRevert bool
+	// WALBudgetBytes is the most WAL that the move may retain on a cell. Zero omits its check.
+	WALBudgetBytes int64
 	// Comparisons, if not nil, caches the comparison of the cells' definitions.
 	Comparisons *schemadiff.Cache
 	// The fence checks, if not nil, are shared with other moves.

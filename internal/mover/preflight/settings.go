@@ -19,6 +19,8 @@ import (
 const (
 	minMajorVersion      = 15
 	minAdvisedWALBuffers = 64 << 20
+	// maxRetentionFactor leaves the controllers room to drop a slot at its budget, before the server invalidates it.
+	maxRetentionFactor = 2
 	// minAdvisedConnections covers one router and one mover with the default limit of moves per cell.
 	minAdvisedConnections = 300
 )
@@ -28,7 +30,7 @@ SELECT current_setting('server_version_num')::int / 10000, current_setting('wal_
        current_setting('max_wal_senders')::int, current_setting('max_replication_slots')::int,
        (SELECT count(*) FROM pg_replication_slots WHERE NOT (slot_name = 'cellshift_' || d.oid)),
        COALESCE((SELECT setting ~ '\mpgoutput\M' FROM pg_settings WHERE name = 'output_plugin_libraries'), true),
-       current_setting('max_slot_wal_keep_size') = '-1', pg_size_bytes(current_setting('wal_buffers')),
+       pg_size_bytes(current_setting('max_slot_wal_keep_size')), pg_size_bytes(current_setting('wal_buffers')),
        current_setting('max_connections')::int, pg_encoding_to_char(d.encoding),
        concat_ws(' ', d.datcollate, COALESCE(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale')),
        quote_ident(current_user),
@@ -39,11 +41,12 @@ FROM pg_database d, pg_roles r WHERE d.datname = current_database() AND r.rolnam
 
 // cellSettings are the server parameters and privileges that a move depends on.
 type cellSettings struct {
-	majorVersion                                                int
-	walLevel                                                    string
-	maxWALSenders, maxSlots, otherSlotCount                     int
-	allowsPgoutput, isWALRetentionUnlimited                     bool
-	walBufferBytes                                              int64
+	majorVersion                            int
+	walLevel                                string
+	maxWALSenders, maxSlots, otherSlotCount int
+	allowsPgoutput                          bool
+	// maxRetainedWALBytes is negative if there is no limit.
+	maxRetainedWALBytes, walBufferBytes                         int64
 	maxConnections                                              int
 	encoding, collation, role                                   string
 	canReplicate, canCreate, canReadStats                       bool
@@ -71,7 +74,7 @@ func CheckCell(ctx context.Context, q pg.Querier) ([]*cellshiftv1.Problem, error
 func readSettings(ctx context.Context, q pg.Querier) (cellSettings, error) {
 	var s cellSettings
 	err := q.QueryRow(ctx, readSettingsSQL).Scan(&s.majorVersion, &s.walLevel, &s.maxWALSenders, &s.maxSlots, &s.otherSlotCount,
-		&s.allowsPgoutput, &s.isWALRetentionUnlimited, &s.walBufferBytes, &s.maxConnections,
+		&s.allowsPgoutput, &s.maxRetainedWALBytes, &s.walBufferBytes, &s.maxConnections,
 		&s.encoding, &s.collation, &s.role, &s.canReplicate, &s.canCreate, &s.canReadStats, &s.canDisplaceStandby)
 	for name, canSet := range map[string]*bool{"session_replication_role": &s.canSetReplicationRole, "deadlock_timeout": &s.canSetDeadlockTimeout} {
 		if err != nil {
@@ -127,6 +130,9 @@ func (r *run) checkSettings(ctx context.Context) (problems []*problem, err error
 			fmt.Sprintf("%s has encoding %s and %s has encoding %s", sourceSubject, source.encoding, targetSubject, target.encoding),
 			fmt.Sprintf("choose a target database that was created with ENCODING '%s'", source.encoding)))
 	}
+	if !r.IsRevert {
+		problems = slices.Concat(problems, source.checkRetention(sourceSubject, r.WALBudgetBytes), target.checkRetention(targetSubject, r.WALBudgetBytes))
+	}
 	if !r.Thorough {
 		return problems, nil
 	}
@@ -135,7 +141,7 @@ func (r *run) checkSettings(ctx context.Context) (problems []*problem, err error
 			fmt.Sprintf("the default collation is %q on %s and %q on %s, so ORDER BY on text can change", source.collation, sourceSubject, target.collation, targetSubject),
 			"choose a target database with the source's locale if the application depends on the order"))
 	}
-	return slices.Concat(problems, source.adviseOnRetention(sourceSubject), target.adviseOnWALBuffers(targetSubject)), nil
+	return slices.Concat(problems, target.adviseOnWALBuffers(targetSubject)), nil
 }
 
 // listBlockers applies to targets too, since a target is the source of the reverse move.
@@ -195,12 +201,24 @@ func (s cellSettings) adviseOnPrivileges(subject string) (problems []*problem) {
 }
 
 func (s cellSettings) adviseOnRetention(subject string) []*problem {
-	if !s.isWALRetentionUnlimited {
+	if s.maxRetainedWALBytes >= 0 {
 		return nil
 	}
 	return []*problem{newAdvisory("settings",
-		subject+" has no max_slot_wal_keep_size, so retained WAL is unbounded while all movers and controllers are down",
-		"run ALTER SYSTEM SET max_slot_wal_keep_size = '16GB' (above the WAL budget, below the free disk space) and SELECT pg_reload_conf()")}
+		subject+" has no max_slot_wal_keep_size, which a move requires, because nothing else bounds its WAL while all movers and controllers are down",
+		"run ALTER SYSTEM SET max_slot_wal_keep_size = '8GB' (one to two times the WAL budget, and below the free disk space) and SELECT pg_reload_conf()")}
+}
+
+// checkRetention requires a limit that the server enforces by itself, while all movers and controllers are down.
+func (s cellSettings) checkRetention(subject string, budgetBytes int64) []*problem {
+	if budgetBytes == 0 || s.maxRetainedWALBytes >= 0 && s.maxRetainedWALBytes/maxRetentionFactor <= budgetBytes {
+		return nil
+	}
+	return []*problem{newBlocker("settings",
+		fmt.Sprintf("%s has no max_slot_wal_keep_size of at most %d times the WAL budget of %s, so the move's slot could fill its disk while all movers and controllers are down",
+			subject, maxRetentionFactor, textformat.FormatBytes(budgetBytes)),
+		fmt.Sprintf("run ALTER SYSTEM SET max_slot_wal_keep_size = '%dMB' and SELECT pg_reload_conf(), which limits every slot of the server, or raise --wal-budget to half of that setting",
+			maxRetentionFactor*budgetBytes>>20))}
 }
 
 func (s cellSettings) adviseOnConnections(subject string) []*problem {

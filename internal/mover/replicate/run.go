@@ -99,12 +99,16 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		if err != nil {
 			return err
 		}
+		isSpaceMeasured, err := run.checkSpaceForCopy(ctx)
+		if err != nil {
+			return err
+		}
 		reserve, err := run.createReserve(ctx)
 		if err != nil {
 			return err
 		}
 		if reserve != nil {
-			group.Go(func() error { return run.holdReserve(ctx, reserve) })
+			group.Go(func() error { return run.holdReserve(ctx, reserve, isSpaceMeasured) })
 		}
 		group.Go(func() error {
 			run.prepareSequencesEarly(ctx)

@@ -14,7 +14,7 @@ import (
 	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
-// PostgreSQL does not report free space, and on a full disk it cannot even vacuum the deleted rows of a failed move. So a move holds
+// On a full disk PostgreSQL cannot even vacuum the deleted rows of a failed move. So a move holds
 // a reserve: a temporary table in each of the target's tablespaces that it writes to. The server frees it when the run ends, or crashes.
 const (
 	maxReserveBytes = 64 << 20
@@ -23,6 +23,8 @@ const (
 	reserveDivisor = 16
 	// reserveFreezeInterval keeps the reserve, which autovacuum cannot process, from holding back the database's oldest transaction ID.
 	reserveFreezeInterval = 10 * time.Minute
+	// freeSpaceInterval is shorter than the time in which a copy can use up the margin of checkFreeSpace.
+	freeSpaceInterval = 500 * time.Millisecond
 )
 
 // reserveTablespacesSQL lists the tablespaces of the tables $1, their partitions and their indexes, in which the session may create a table.
@@ -45,7 +47,7 @@ func (run *run) checkCapacity(ctx context.Context, plan *cellshiftv1.Plan) error
 // createReserve returns the connection that holds the reserve, or nil if the move needs none.
 func (run *run) createReserve(ctx context.Context) (*pgx.Conn, error) {
 	byteCount := min(maxReserveBytes, run.GetProgress().GetBytesEstimated()/reserveDivisor)
-	if byteCount < minReserveBytes || run.phase >= cellshiftv1.Phase_PHASE_READY || run.specification.GetIsReverse() || run.specification.GetIsRevert() {
+	if byteCount < minReserveBytes || !run.isLoadingTarget() {
 		return nil, nil
 	}
 	conn, err := pg.Connect(ctx, run.target.DSN)
@@ -66,17 +68,19 @@ func (run *run) createReserve(ctx context.Context) (*pgx.Conn, error) {
 	pg.Close(conn)
 	if pg.HasCode(err, pgerrcode.InsufficientPrivilege) {
 		run.Logger.Warn("the move holds no reserve of disk space", "error", err)
-		return nil, nil
+		return pg.Connect(ctx, run.target.DSN)
 	}
 	return nil, fmt.Errorf("reserve %d bytes on %s: %w", byteCount, run.target.Name, err)
 }
 
-// holdReserve closes conn once the move is ready.
-func (run *run) holdReserve(ctx context.Context, conn *pgx.Conn) error {
+// holdReserve closes conn once the move is ready. If isMeasured, it ends the run before the target's volumes are full.
+func (run *run) holdReserve(ctx context.Context, conn *pgx.Conn, isMeasured bool) error {
 	defer pg.Close(conn)
 	for frozenAt := time.Now(); run.GetSpecification().GetPhase() < cellshiftv1.Phase_PHASE_READY; {
-		err := pg.Sleep(ctx, pg.KeepaliveInterval)
-		if err == nil {
+		err := pg.Sleep(ctx, freeSpaceInterval)
+		if err == nil && isMeasured {
+			err = run.checkFreeSpace(ctx, conn, 0)
+		} else if err == nil {
 			err = conn.Ping(ctx)
 		}
 		if err == nil && time.Since(frozenAt) > reserveFreezeInterval {

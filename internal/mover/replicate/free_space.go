@@ -1,0 +1,67 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/textformat"
+)
+
+// maxUnmeasuredBytes is the largest tenant that can move to a cell with neither a declared capacity nor a measurable free space.
+const maxUnmeasuredBytes = minReserveBytes * reserveDivisor
+
+// checkFreeSpaceSQL divides the bytes $2 of each of the tables $1 among its partitions. The tablespaces of their indexes need only the margin.
+const checkFreeSpaceSQL = `
+	WITH relation AS (
+		SELECT coalesce(nullif(c.reltablespace, 0), dattablespace) AS tablespace_oid,
+			CASE WHEN c.relkind = 'r' THEN byte_count / count(*) OVER (PARTITION BY table_oid, c.relkind) ELSE 0 END AS byte_count
+		FROM pg_class c LEFT JOIN pg_index ON indexrelid = c.oid JOIN pg_database ON datname = current_database()
+			JOIN unnest($1::oid[], $2::bigint[]) AS needed(table_oid, byte_count) ON table_oid = coalesce(pg_partition_root(coalesce(indrelid, c.oid)), indrelid, c.oid)
+		WHERE c.relkind IN ('r', 'i') AND c.oid >= 16384)
+	SELECT cellshift_admin.check_free_space(array_agg(tablespace_oid), array_agg(byte_count))
+	FROM (SELECT tablespace_oid, sum(byte_count)::bigint AS byte_count FROM relation GROUP BY 1) AS total`
+
+// isLoadingTarget is true for a move, other than a revert, that is not ready.
+func (run *run) isLoadingTarget() bool {
+	return run.phase < cellshiftv1.Phase_PHASE_READY && !run.specification.GetIsReverse() && !run.specification.GetIsRevert()
+}
+
+// checkSpaceForCopy precedes the copy of each run. It returns whether the target can measure its free space.
+func (run *run) checkSpaceForCopy(ctx context.Context) (isMeasured bool, err error) {
+	if !run.isLoadingTarget() {
+		return false, nil
+	}
+	progress, remainingFraction := run.GetProgress(), 0.0
+	if !run.hasRetainedRows {
+		remainingFraction = max(0, 1-float64(progress.GetBytesCopied())/float64(max(1, progress.GetBytesEstimated())))
+	}
+	err = run.checkFreeSpace(ctx, run.target.Control, remainingFraction)
+	if !pg.HasCode(err, pgerrcode.InvalidSchemaName, pgerrcode.UndefinedFunction, pgerrcode.InsufficientPrivilege, pgerrcode.FeatureNotSupported) {
+		return err == nil, err
+	}
+	if !run.specification.GetChecksCapacity() && remainingFraction == 1 && progress.GetBytesEstimated() > maxUnmeasuredBytes {
+		return false, fmt.Errorf("%w: the free space of cell %s is unknown, and the tenant has about %s; repeat `cellshift cell add` with --capacity, or with a superuser's DSN",
+			transfer.ErrUnmovable, run.target.Name, textformat.FormatBytes(progress.GetBytesEstimated()))
+	}
+	return false, nil
+}
+
+// checkFreeSpace fails with SQLSTATE 53100 unless the target's volumes have room for fraction of the tenant's rows, and a margin for its residents.
+func (run *run) checkFreeSpace(ctx context.Context, conn *pgx.Conn, fraction float64) error {
+	var tables []uint32
+	var byteCounts []int64
+	for _, table := range run.applier.Catalog.Owned {
+		share := min(1, float64(run.estimatedRows[table.GetName()])/float64(max(1, table.Source.GetEstimatedRows())))
+		tables, byteCounts = append(tables, table.Target.OID), append(byteCounts, int64(fraction*share*float64(table.Source.GetEstimatedBytes())))
+	}
+	if _, err := conn.Exec(ctx, checkFreeSpaceSQL, tables, byteCounts); err != nil {
+		return fmt.Errorf("check the free space of %s: %w", run.target.Name, err)
+	}
+	return nil
+}
