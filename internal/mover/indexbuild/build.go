@@ -23,6 +23,11 @@ const (
 	retryDelay   = 200 * time.Millisecond
 )
 
+// hasBlockedWriterSQL is true if an application waits to write a table that has a placeholder.
+var hasBlockedWriterSQL = `SELECT EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+	WHERE NOT granted AND mode = 'RowExclusiveLock' AND datname = current_database() AND application_name <> 'cellshift'
+		AND relation IN (SELECT i.indrelid FROM pg_index i WHERE ` + markerCondition + `))`
+
 // HasPlaceholders reports whether any index of the cell is deferred.
 func HasPlaceholders(ctx context.Context, querier pg.Querier) (bool, error) {
 	placeholders, err := listPlaceholders(ctx, querier)
@@ -44,28 +49,53 @@ func listPlaceholders(ctx context.Context, querier pg.Querier) ([]index, error) 
 }
 
 // Build replaces every placeholder of the cell, whichever move created it, and needs no lease.
-// Each build is one stream of limits and blocks writes to its table, unless the cell owns a tenant:
+// Each build is one stream of limits and blocks writes to its table, unless the cell owns a tenant or a write waits:
 // then it is BuildConcurrently. A row that an index rejects is transfer.ErrUnmovable.
 func Build(ctx context.Context, pool *pg.Pool, limits *throttle.Throttle) error {
 	return pool.Use(ctx, func(conn *pgx.Conn) error {
 		return replacePlaceholders(ctx, conn, func(placeholders []index) error {
-			streams, ctx := limits.NewGroup(ctx)
-			for _, placeholder := range placeholders {
-				if err := streams.Acquire(ctx); err != nil {
-					return streams.Abort(err)
-				}
-				streams.Go(func() error {
-					return pool.Use(ctx, func(conn *pgx.Conn) error {
-						if isServing, err := IsServing(ctx, conn); isServing || err != nil {
-							return err
-						}
-						return createReplacement(ctx, conn, placeholder, "")
-					})
-				})
-			}
-			return streams.Wait()
+			return runUntilWriterWaits(ctx, conn, func(ctx context.Context) error { return createReplacements(ctx, pool, limits, placeholders) })
 		})
 	})
+}
+
+func createReplacements(ctx context.Context, pool *pg.Pool, limits *throttle.Throttle, placeholders []index) error {
+	streams, ctx := limits.NewGroup(ctx)
+	for _, placeholder := range placeholders {
+		if err := streams.Acquire(ctx); err != nil {
+			return streams.Abort(err)
+		}
+		streams.Go(func() error {
+			return pool.Use(ctx, func(conn *pgx.Conn) error {
+				if isServing, err := IsServing(ctx, conn); isServing || err != nil {
+					return err
+				}
+				return createReplacement(ctx, conn, placeholder, "")
+			})
+		})
+	}
+	return streams.Wait()
+}
+
+// runUntilWriterWaits cancels build, and returns nil, when an application's write waits for it. Its polls keep conn alive.
+func runUntilWriterWaits(ctx context.Context, conn *pgx.Conn, build func(context.Context) error) error {
+	buildContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- build(buildContext) }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(retryDelay):
+		}
+		var hasBlockedWriter bool
+		if err := conn.QueryRow(ctx, hasBlockedWriterSQL).Scan(&hasBlockedWriter); err != nil || hasBlockedWriter {
+			cancel()
+			<-result // The concurrent builds repeat any failure.
+			return err
+		}
+	}
 }
 
 // BuildConcurrently replaces every placeholder, one at a time, while the tables accept writes.
@@ -108,7 +138,7 @@ func replaceUnderLock(ctx context.Context, conn *pgx.Conn, createFirst func([]in
 		if err != nil || len(placeholders) == 0 {
 			return err
 		}
-		if err := pg.RunWithKeepalive(ctx, func() error { return createFirst(placeholders) }, conn); err != nil {
+		if err := createFirst(placeholders); err != nil {
 			return err
 		}
 		var expressionTables []string
