@@ -10,8 +10,9 @@ CUTOVERS ?= 500
 SEED ?= 1
 # The scripts of `make test-bugs`, as a pattern of `go test -run`: DIRECTORY or DIRECTORY/NAME.
 SCRIPTS ?=
+TIMED_TEST = go test -count=1 -timeout=15m -tags=failpoints $(TEST_FLAGS)
 
-.PHONY: build dist demo test test-bugs test-faults lint generate postgres clean help
+.PHONY: build dist demo test test-bugs test-time-limits test-faults lint generate postgres clean help
 
 build: ## Build ./cellshift
 	CGO_ENABLED=0 go build -o cellshift ./cmd/cellshift
@@ -28,6 +29,13 @@ test: postgres ## Run all tests but those of test-bugs
 
 test-bugs: postgres ## Run the scripts that reproduce open and fixed bugs
 	go test -count=1 -timeout=0 ./test/bugs -run 'TestScripts/$(SCRIPTS)' -scripts $(TEST_FLAGS)
+
+# One package runs at a time, because the measured times must not include waits for the CPU.
+test-time-limits: postgres ## Assert the promised waits, recovery times and WAL budget; needs an idle machine
+	$(TIMED_TEST) ./test/faults -run 'TestFaultAtEachCutoverStep|TestTenantIsServedWithoutAQuorum|TestSourceStaysWithinTheWALBudget' -time-limits
+	$(TIMED_TEST) ./test/promises -run 'TestPromisesHoldWhile(Movers|Routers)|TestWriteIsRefused' -time-limits
+	$(TIMED_TEST) ./test/manyrouters -time-limits
+	$(TIMED_TEST) ./test/fieldfailures -run TestRandomTransfersAndFaultsLoseNoRow -transfers 30s
 
 test-faults: postgres ## Run the long fault tests
 	go test -count=1 -timeout=0 -v ./test/faults -long -cutovers=$(CUTOVERS) -seed=$(SEED) $(TEST_FLAGS)
@@ -50,4 +58,4 @@ clean: ## Delete build output
 	rm -rf cellshift bin dist
 
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-12s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-17s %s\n", $$1, $$2 }' Makefile

@@ -73,17 +73,14 @@ func TestConstantParsedUnderOtherSettingsReachesNoOtherClient(t *testing.T) {
 }
 
 func TestRelativeTimeConstantIsNotShared(t *testing.T) {
-	f := newFixture(t, withPoolSize(1, 1))
-	// The server parses a statement again when the DDL of other tests has overflowed its queue of invalidations.
-	for isUnchanged := false; !isUnchanged; {
-		conn, other := f.connectClient("app@1"), f.connectClient("app@2")
-		f.prepareStatement(conn, "SELECT 'now'::timestamptz")
-		expected := f.queryPrepared(conn)
-		f.prepareStatement(other, "SELECT 'now'::timestamptz")
-		otherValue, actual := f.queryPrepared(other), f.queryPrepared(conn)
-		require.NotContains(t, []string{expected, actual}, otherValue)
-		isUnchanged = actual == expected
-	}
+	// A shared server would parse a statement again when the DDL of other tests, or autovacuum, invalidates it.
+	f, _ := newServerFixture(t, pgtest.Options{Settings: map[string]string{"autovacuum": "off"}}, withPoolSize(1, 1))
+	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
+	f.prepareStatement(conn, "SELECT 'now'::timestamptz")
+	expected := f.queryPrepared(conn)
+	f.prepareStatement(other, "SELECT 'now'::timestamptz")
+	require.NotEqual(t, expected, f.queryPrepared(other))
+	require.Equal(t, expected, f.queryPrepared(conn))
 }
 
 func TestSeedReachesNoOtherClient(t *testing.T) {

@@ -56,7 +56,7 @@ func TestFaultAtEachCutoverStep(t *testing.T) {
 			t.Logf("%s, clients %+v:%s", fault.name, clients.GetSummary(), formatTrials(trials))
 			for _, trial := range trials {
 				// The short version also runs on small, overloaded machines.
-				if *isLong {
+				if checksTimeLimits() {
 					assert.LessOrEqual(t, trial.maxWait, maxWriteWait, "longest write wait at %s", trial.label)
 					assert.LessOrEqual(t, trial.maxGap, maxWriteGap, "longest time without a write at %s", trial.label)
 				}

@@ -47,6 +47,8 @@ func runInMountNamespace() {
 	}
 }
 
+func checksTimeLimits() bool { return *isLong || *testcluster.ChecksTimeLimits }
+
 // selectSize returns long with the flag -long, and otherwise short.
 func selectSize[Size any](short, long Size) Size {
 	if *isLong {

@@ -88,7 +88,7 @@ func TestTenantIsServedWithoutAQuorum(t *testing.T) {
 	e.measureTrials(trials, clients.Index)
 	t.Log(formatTrials(trials))
 	for _, trial := range trials {
-		if *isLong {
+		if checksTimeLimits() {
 			assert.LessOrEqual(t, trial.maxGap, maxWriteGap, "longest time without a write when %s", trial.label)
 		}
 	}

@@ -52,7 +52,7 @@ func TestSourceStaysWithinTheWALBudgetWhileTheTargetIsDown(t *testing.T) {
 				time.Since(outageEnd).Round(time.Millisecond), move.GetProgress().GetRowsCopied())
 			e.waitForService(clients)
 			e.checkModel()
-			if *isLong {
+			if checksTimeLimits() {
 				require.LessOrEqual(t, maxRetained, budget)
 			}
 		})

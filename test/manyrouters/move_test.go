@@ -17,7 +17,7 @@ import (
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
-const routerCount = 200
+const routerCount, writesPerSecond = 200, 100
 
 var refusalPattern = regexp.MustCompile(`.*FATAL: +(sorry, too many clients|remaining connection slots).*`)
 
@@ -40,7 +40,7 @@ func TestMoveBehind200RoutersRefusesNoClient(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, traffic.Stop()) })
 	var groups []*workload.Group
 	for _, clients := range []workload.Clients{
-		{Tenants: dataset.MovingTenants, WritesPerSecond: 100, ReadsPerSecond: 100},
+		{Tenants: dataset.MovingTenants, WritesPerSecond: writesPerSecond, ReadsPerSecond: 100},
 		{Tenants: dataset.Neighbours[0], WritesPerSecond: 50},
 		{Tenants: dataset.Neighbours[1], WritesPerSecond: 50},
 	} {
@@ -63,7 +63,14 @@ func TestMoveBehind200RoutersRefusesNoClient(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, report.GetError())
 	errorCounts := groups[0].GetSummary().ErrorCounts
-	delete(errorCounts, pgerrcode.SerializationFailure) // A transaction that spans the flip cannot always be replayed.
+	// A transaction that spans the flip cannot always be replayed, and a writer has at most one.
+	maxRefusalCount := routerCount
+	if *testcluster.ChecksTimeLimits {
+		maxRefusalCount = writesPerSecond / 4
+	}
+	t.Logf("errors of the moving tenant: %v", errorCounts)
+	require.LessOrEqual(t, errorCounts[pgerrcode.SerializationFailure], int64(maxRefusalCount), "errors with SQLSTATE 40001")
+	delete(errorCounts, pgerrcode.SerializationFailure)
 	require.Empty(t, errorCounts)
 	requireNoRefusedLogin(t, cluster)
 }

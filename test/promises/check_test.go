@@ -163,6 +163,18 @@ func (h history) checkErrors(found violations) {
 	}
 }
 
+// listSlowRequests allows a request in an outage one wait for its login, one for its statement, and the suspension of its router.
+func (h history) listSlowRequests() []request {
+	return slices.DeleteFunc(slices.Clone(h.requests), func(sent request) bool {
+		if h.overlapsOutage(sent) {
+			return sent.getDuration() <= 2*maxWait+faultDuration
+		}
+		return sent.getDuration() <= maxWait
+	})
+}
+
+func (sent request) getDuration() time.Duration { return sent.endTime.Sub(sent.startTime) }
+
 // formatSummary returns the number of requests of each kind and outcome, and the longest request.
 func (h history) formatSummary() string {
 	counts := map[string]int{}
@@ -178,9 +190,8 @@ func (h history) formatSummary() string {
 		}
 		counts[strings.TrimSpace(fmt.Sprintf("%s %s %s", kind, sent.outcome, sent.errorCode))]++
 	}
-	getDuration := func(sent request) time.Duration { return sent.endTime.Sub(sent.startTime) }
-	longest := slices.MaxFunc(h.requests, func(left, right request) int { return cmp.Compare(getDuration(left), getDuration(right)) })
-	return fmt.Sprintf("%d requests, the longest %s: %v", len(h.requests), getDuration(longest).Round(time.Millisecond), counts)
+	longest := slices.MaxFunc(h.requests, func(left, right request) int { return cmp.Compare(left.getDuration(), right.getDuration()) })
+	return fmt.Sprintf("%d requests, the longest %s: %v", len(h.requests), longest.getDuration().Round(time.Millisecond), counts)
 }
 
 func TestCheckDetectsEachViolation(t *testing.T) {

@@ -186,5 +186,8 @@ func (e *environment) checkHistory() history {
 	for broken, descriptions := range recorded.findViolations() {
 		assert.Empty(e.t, descriptions[:min(3, len(descriptions))], "%d violations of: %s", len(descriptions), broken)
 	}
+	if slow := recorded.listSlowRequests(); *testcluster.ChecksTimeLimits {
+		assert.Empty(e.t, slow[:min(3, len(slow))], "%d requests exceeded their time limit", len(slow))
+	}
 	return recorded
 }

@@ -23,6 +23,9 @@ var (
 	cycleCount = flag.Int("cycles", 1, "how often each test moves, reverts, purges and aborts")
 )
 
+// maxWait is the longest that a write may wait for a cutover.
+const maxWait = 5 * time.Second
+
 // faultDuration exceeds the times after which the controllers take over an attempt and a mover's jobs.
 const faultDuration = 2500 * time.Millisecond
 
@@ -193,8 +196,10 @@ func TestPromisesHoldWhileRoutersAndCellsFail(t *testing.T) {
 
 func TestWriteIsRefusedWhileACutoverCannotBeDecided(t *testing.T) {
 	t.Parallel()
-	// The limit is 5 s. The rest is an allowance for a loaded machine; the log has the measured time.
-	const maxWait = 10 * time.Second
+	expectedWait := 2 * maxWait // This allows for a loaded machine.
+	if *testcluster.ChecksTimeLimits {
+		expectedWait = maxWait
+	}
 	e := newEnvironment(t, testcluster.WithSingleNodes())
 	writer, neighbour := pgtest.Connect(t, e.GetTenantDSN(1, "1")), pgtest.Connect(t, e.GetTenantDSN(1, "4"))
 	e.ArmFailpoint("mover-1", "cutover/after-seal", "stop")
@@ -208,7 +213,7 @@ func TestWriteIsRefusedWhileACutoverCannotBeDecided(t *testing.T) {
 	waitDuration := time.Since(startTime)
 	t.Logf("refused after %s", waitDuration)
 	require.ErrorContains(t, err, "SQLSTATE 40001")
-	require.Less(t, waitDuration, maxWait)
+	require.Less(t, waitDuration, expectedWait)
 	_, err = neighbour.Exec(t.Context(), writeSQL, 400, 2)
 	require.NoError(t, err)
 
