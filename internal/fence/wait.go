@@ -80,8 +80,10 @@ func waitForTransactions(ctx context.Context, conn *pgx.Conn, source, predicate 
 		if len(wait.Remaining) > 0 && report != nil {
 			report(AddRemedy(wait.Remaining[0].Description))
 		}
-		err := PollWaits(ctx, conn, "", wait)
-		return len(wait.Remaining) == 0, err
+		if err := PollWaits(ctx, conn, "", wait); err != nil || len(wait.Remaining) == 0 {
+			return true, err
+		}
+		return false, ApplyWaitLimit(ctx, conn, wait.Remaining[0])
 	})
 }
 
