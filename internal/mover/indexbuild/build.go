@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -92,7 +93,7 @@ func runUntilWriterWaits(ctx context.Context, conn *pgx.Conn, build func(context
 		var hasBlockedWriter bool
 		if err := conn.QueryRow(ctx, hasBlockedWriterSQL).Scan(&hasBlockedWriter); err != nil || hasBlockedWriter {
 			cancel()
-			<-result // The concurrent builds repeat any failure.
+			slog.Info("the blocking index builds have ended early, and continue concurrently", "result", <-result)
 			return err
 		}
 	}
