@@ -116,7 +116,7 @@ func (v millisecondsValue) Set(text string) error {
 
 func addCancelWritersFlag(cmd *cobra.Command, milliseconds *int64) {
 	cmd.Flags().Var(millisecondsValue{milliseconds}, "cancel-writers-after",
-		"cancel the tenant's long write transactions once they have delayed the cutover for this long, such as 1m; 0 never does")
+		"cancel transactions, also of other tenants, once they have delayed the move for this long, such as 1m; 0 fails the move at a timeout instead")
 }
 
 func addLimitFlags(cmd *cobra.Command, limits *cellshiftv1.Limits) {
