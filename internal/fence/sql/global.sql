@@ -82,6 +82,11 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.is_global_replicator() RETURNS boolean
 LANGUAGE sql STABLE RETURN CASE WHEN current_setting('cellshift.global_replicator', true) = 'on' THEN cellshift.is_mover_session() ELSE false END;
 
+-- Home: true in the fence's trigger for a write of an application's trigger, in a client's statement that deletes a referenced global row.
+-- The tenant's owner repeats that deletion with its triggers.
+CREATE OR REPLACE FUNCTION cellshift.is_global_deletion_trigger() RETURNS boolean
+LANGUAGE sql STABLE RETURN pg_trigger_depth() > 1 AND current_setting('cellshift.global_deleting_statement', true) IS NOT DISTINCT FROM extract(epoch FROM statement_timestamp())::text;
+
 -- The sequences that supply the columns of root. One that also supplies a tenants' table is omitted: each cell issues from its own share of it.
 CREATE OR REPLACE FUNCTION cellshift.list_global_sequences(root regclass) RETURNS TABLE (sequence_oid oid, column_number integer)
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$
