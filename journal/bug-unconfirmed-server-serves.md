@@ -9,7 +9,7 @@ A delayed standby passed `check_owner`, and a `chown -R` stopped a cell that had
 
 | Caller | On such a primary | On a standby |
 |---|---|---|
-| A router, for its session's tenant | Served. The router opens no backend there unless its routes are current, or every other cell has told it of later epochs. Its guard compares the epoch. | Served after its barrier, as before |
+| A router, for its session's tenant | Served. The router opens no backend there unless its routes are current, or every other cell has told it of later epochs, and the server owns no tenant below the epoch of its route. | Served after its barrier, as before |
 | Any other write, `check_owner`, `is_owned` | Waits up to 5 s for a controller, and is then refused | Waits up to 1 s for the replay of all received WAL. Refused if the standby does not stream. |
 
 A restored dump still refuses routers too, since its rows may be incomplete. On a confirmed primary the planner reduces the check to a constant, as before.
@@ -18,7 +18,8 @@ A restored dump still refuses routers too, since its rows may be incomplete. On 
 - [Waiting was rejected earlier](restored-cells.md), because a waiting statement's plan can lack the seal that it has waited for. The plan now carries its admission generation, and the statement is refused if that has changed.
 - Sessions outlive a promotion. So no plan of a standby is constant, and a router never uses a backend of a standby as one of the primary.
 - A primary can flush half a record and then idle. The standby's wait therefore also ends when the replay waits for more WAL.
-- A router that confirms the whole server was rejected: it would need the cell's list of tenants, and a write, as an application's role.
+- The first version checked only the session's tenant, so a neighbour's routed transaction could write the departed one's rows. The router now asks the server about every tenant that has moved.
+- A router records no confirmation, which would be a write by an application's role.
 
 **Cost.**
 - While the controllers are down, a restart or failover refuses direct connections, the `direct` package and router sessions without a tenant. If another cell is silent too, it refuses routers as well. With the controllers up, those wait for one reconciliation.
@@ -28,7 +29,7 @@ A restored dump still refuses routers too, since its rows may be incomplete. On 
 
 **Left open.**
 - A restore with memory does not restart. It is bit for bit a pause, so only a clock lease could detect it.
-- Until the confirmation, a routed transaction of one tenant can write the rows of another that has left, and a router cannot ask a cell that was added after it was cut off.
+- A router cannot ask a cell that was added after it was cut off.
 - A standby that the DSN omits believes that it streams until `wal_receiver_timeout`, and no cutover waits for a cascading one.
 
 **Tests.** Under test/bugs: `administration/files-restored-in-place-*`, and in `documented`: `volume-snapshot-*`, `unlisted-standby-*`, `delayed-standby-*`, `chown-and-restart-*`.

@@ -356,21 +356,33 @@ func TestRouterThatHasMissedAMoveAsksOtherCellsAfterARestore(t *testing.T) {
 }
 
 func TestUnconfirmedServerIsNotUsedWhileAnotherCellIsSilent(t *testing.T) {
-	f, server := newServerFixture(t, pgtest.Options{})
+	f, server := newServerFixture(t, pgtest.Options{}, func(config *router.Config) { config.BufferTimeout = time.Second })
 	require.NoError(t, fence.ConfirmServer(f.ctx, f.admins[0]))
 	restore := f.copyDisk(server)
 	f.moveTenantUnannounced()
 	f.executeSQL(f.admins[1], incrementSQL, "ALTER FUNCTION cellshift.find_later_epochs RENAME TO unavailable")
 	restore()
 	time.Sleep(2 * time.Second)
-	conn, err := f.tryConnectUnmanaged("app@1")
-	if err == nil {
-		_, err = f.runExtended(conn, counterSQL)
-		pg.Close(conn)
+	requireUnserved := func(database, cause string) {
+		// A slow machine can make the buffer timeout precede the check's result.
+		for {
+			conn, err := f.tryConnectUnmanaged(database)
+			if err == nil {
+				_, err = f.runExtended(conn, "UPDATE item SET n = 5 WHERE org_id = '1'")
+				pg.Close(conn)
+			}
+			require.Error(t, err)
+			if strings.Contains(err.Error(), cause) {
+				return
+			}
+			require.NoError(t, f.ctx.Err(), "%v", err)
+		}
 	}
-	require.ErrorContains(t, err, "no controller has confirmed the server")
+	requireUnserved("app@1", "do not answer")
 	f.executeSQL(f.admins[1], "ALTER FUNCTION cellshift.unavailable RENAME TO find_later_epochs")
 	f.connectUntilServed("1", "1")
+	requireUnserved("app@2", "shows a tenant that has left")
+	require.NoError(t, fence.ForceSeal(f.ctx, f.admins[0], "1", 2, "cell-2"))
 	f.executeSQL(f.connectUntilServed("2", "0"), "UPDATE item SET n = 1 WHERE org_id = '2'")
 }
 

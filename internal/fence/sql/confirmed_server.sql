@@ -36,6 +36,13 @@ BEGIN
     RETURN confirmed.singleton IS NULL OR cellshift.is_current_incarnation(confirmed.start_time, confirmed.timeline);
 END $$;
 
+-- For a router's check of an unconfirmed server: true if the server would accept a write of one of tenant_keys below its minimum epoch.
+CREATE OR REPLACE FUNCTION cellshift.has_outdated_tenant(tenant_keys text[], minimum_epochs bigint[]) RETURNS boolean
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT EXISTS (SELECT FROM unnest(tenant_keys, minimum_epochs) AS known(tenant, epoch) JOIN cellshift.ownership ON ownership.tenant = known.tenant COLLATE "C"
+        WHERE ownership.epoch < known.epoch AND cellshift.get_state(ownership.tenant) IN ('active', 'exporting'))
+$$;
+
 -- True once a standby streams, and has replayed all that it knew of at the call. A cutover waits until each streaming standby has received its seal.
 CREATE OR REPLACE FUNCTION cellshift.wait_for_received_wal(deadline timestamptz) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

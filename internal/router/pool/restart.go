@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -19,6 +20,8 @@ import (
 
 // epochQueryInterval separates the queries to a cell that has not answered.
 const epochQueryInterval = time.Second
+
+var errUnconfirmedServer = errors.New("no controller has confirmed the server since its start")
 
 // serverStart identifies the run of a server for which the routes have been checked.
 type serverStart struct {
@@ -60,30 +63,58 @@ func (p *Pool) checkServerStart(backend *Backend) error {
 	return nil
 }
 
-// checkRoutes makes a router that is cut off from the controllers ask the other cells for later moves. It fails if one is silent,
-// unless a controller has confirmed the server. A standby's reads wait for its primary, and so rest on the primary's check.
+// checkRoutes makes a router that is cut off from the controllers ask the other cells for later moves, and then checks a primary.
+// A standby's reads wait for its primary, and so rest on the primary's check.
 func (p *Pool) checkRoutes(backend *Backend) error {
 	group := p.catalog.group
-	if group.routes.IsCurrent() {
-		return nil
-	}
-	silentCells := group.findLaterEpochs(p.ctx, p.target, nil)
-	if len(silentCells) == 0 {
-		return nil
+	var silentCells []domain.CellName
+	if !group.routes.IsCurrent() {
+		silentCells = group.findLaterEpochs(p.ctx, p.target, nil)
 	}
 	if !backend.IsStandby {
-		// A schema of format version 4 lacks the function, and refuses by its own rules.
-		rows, err := backend.Query("SELECT cellshift.is_server_confirmed()")
-		if err != nil && !pg.HasCode(err, pgerrcode.UndefinedFunction) {
+		if err := group.checkUnconfirmedPrimary(backend, silentCells); err != nil {
 			return err
 		}
-		if err == nil && rows[0][0] != "t" {
-			return fmt.Errorf("no controller has confirmed the server since its start, and cells %q, to which a tenant may have moved, do not answer", silentCells)
-		}
 	}
-	// A server that is restored with its memory counts as confirmed.
-	go group.repeatEpochQueries(p.ctx, p.target, silentCells)
+	if len(silentCells) > 0 {
+		// A server that is restored with its memory counts as confirmed.
+		go group.repeatEpochQueries(p.ctx, p.target, silentCells)
+	}
 	return nil
+}
+
+// checkUnconfirmedPrimary fails if no controller has confirmed the backend's server, and it may serve a tenant that has left.
+// That can be any tenant, since a transaction can write rows of others than its own.
+func (g *Group) checkUnconfirmedPrimary(backend *Backend, silentCells []domain.CellName) error {
+	rows, err := backend.Query("SELECT cellshift.is_server_confirmed()")
+	switch {
+	case pg.HasCode(err, pgerrcode.UndefinedFunction, pgerrcode.InvalidSchemaName, pgerrcode.SerializationFailure):
+		return nil // An earlier format version, or a restored dump, trusts no router.
+	case err != nil || rows[0][0] == "t":
+		return err
+	case len(silentCells) > 0:
+		return fmt.Errorf("%w, and cells %q, to which a tenant may have moved, do not answer", errUnconfirmedServer, silentCells)
+	}
+	tenants, argumentsSQL := g.formatMinimumEpochs(g.routes.ListMovedTenants())
+	if len(tenants) == 0 {
+		return nil
+	}
+	rows, err = backend.Query("SELECT cellshift.has_outdated_tenant(" + argumentsSQL + ")")
+	if err == nil && rows[0][0] != "f" {
+		return fmt.Errorf("%w, and it shows a tenant that has left", errUnconfirmedServer)
+	}
+	return err
+}
+
+// formatMinimumEpochs returns two arrays: the keys of tenants, and the least epochs at which the group's cell can own them.
+func (g *Group) formatMinimumEpochs(candidates []*routes.Tenant) (tenants []*routes.Tenant, argumentsSQL string) {
+	// EncodeTextArray cannot spell a newline.
+	tenants = slices.DeleteFunc(candidates, func(tenant *routes.Tenant) bool { return strings.Contains(string(tenant.Key), "\n") })
+	var keys, epochs []string
+	for _, tenant := range tenants {
+		keys, epochs = append(keys, string(tenant.Key)), append(epochs, strconv.FormatInt(int64(tenant.GetRoute().GetMinimumEpoch(g.Address.Name)), 10))
+	}
+	return tenants, fmt.Sprintf("%s, '{%s}'", EncodeTextArray(keys), strings.Join(epochs, ","))
 }
 
 // repeatEpochQueries asks cells until each has answered, or the routes are current again.
@@ -96,16 +127,11 @@ func (g *Group) repeatEpochQueries(ctx context.Context, template endpoint, cells
 // findLaterEpochs corrects the routes to the group's cell from cells, or from all others if that is nil, and returns those of which
 // no server has answered. template has the login.
 func (g *Group) findLaterEpochs(ctx context.Context, template endpoint, cells []domain.CellName) (silentCells []domain.CellName) {
-	// EncodeTextArray cannot spell a newline.
-	tenants := slices.DeleteFunc(g.routes.ListTenants(g.Address.Name), func(tenant *routes.Tenant) bool { return strings.Contains(string(tenant.Key), "\n") })
+	tenants, argumentsSQL := g.formatMinimumEpochs(g.routes.ListTenants(g.Address.Name))
 	if len(tenants) == 0 {
 		return nil
 	}
-	var keys, epochs []string
-	for _, tenant := range tenants {
-		keys, epochs = append(keys, string(tenant.Key)), append(epochs, strconv.FormatInt(int64(tenant.GetRoute().GetMinimumEpoch(g.Address.Name)), 10))
-	}
-	sql := fmt.Sprintf("SELECT * FROM cellshift.find_later_epochs(%s, '{%s}')", EncodeTextArray(keys), strings.Join(epochs, ","))
+	sql := "SELECT * FROM cellshift.find_later_epochs(" + argumentsSQL + ")"
 	var queries sync.WaitGroup
 	var answered sync.Map
 	for _, cell := range g.routes.ListCells() {
