@@ -51,12 +51,16 @@ DECLARE
     receiver record;
     target_lsn pg_lsn;
 BEGIN
-    SELECT * INTO receiver FROM pg_stat_get_wal_receiver();
-    IF receiver.status IS DISTINCT FROM 'streaming' OR receiver.latest_end_lsn IS NULL
-        OR call_time - receiver.last_msg_receipt_time > nullif(current_setting('wal_receiver_timeout')::interval, '0') THEN
-        RETURN false;
-    END IF;
-    target_lsn := greatest(receiver.flushed_lsn, receiver.latest_end_lsn);
+    BEGIN
+        SELECT * INTO receiver FROM pg_stat_get_wal_receiver();
+        IF receiver.status IS DISTINCT FROM 'streaming' OR receiver.latest_end_lsn IS NULL
+            OR call_time - receiver.last_msg_receipt_time > nullif(current_setting('wal_receiver_timeout')::interval, '0') THEN
+            RETURN false;
+        END IF;
+        target_lsn := greatest(receiver.flushed_lsn, receiver.latest_end_lsn);
+    EXCEPTION WHEN insufficient_privilege THEN
+        target_lsn := pg_last_wal_receive_lsn(); -- A managed service can refuse the function.
+    END;
     WHILE pg_last_wal_replay_lsn() < target_lsn LOOP
         -- The primary can have flushed a part of a record, for whose rest the replay then waits.
         EXIT WHEN clock_timestamp() > call_time + interval '20 ms' AND pg_last_wal_receive_lsn() >= target_lsn
