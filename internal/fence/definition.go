@@ -31,10 +31,12 @@ type tableDefinition struct {
 	ColumnTypes      []string `json:"column_types"`
 	OwnerColumnNames []string `json:"owner_column_names"`
 	KeyColumnNames   []string `json:"key_column_names"`
+	// TypeOIDs has the types of Columns that are not built in. A migration can replace one and keep its name.
+	TypeOIDs []uint32 `json:"type_oids,omitempty"`
 	// LinkColumns are the columns that children reference.
 	LinkColumns  []string `json:"link_columns"`
 	LinkEnforced []bool   `json:"link_enforced"`
-	// RecordedName is the table's name in cellshift.detached_parent. It is absent if foreign keys enforce the links of all descendants.
+	// RecordedName is the table's name in cellshift.detached_parent. It is absent if foreign keys let no descendant outlive its parent.
 	RecordedName string `json:"recorded_name,omitempty"`
 	// ZonedKeySpace is the key space of the only link column, if that is an integer with a unique index.
 	ZonedKeySpace string `json:"zoned_key_space,omitempty"`
@@ -170,6 +172,9 @@ func (definition *tableDefinition) addColumns(columns ...tenancy.Column) {
 		if !slices.Contains(definition.Columns, column.Name) {
 			definition.Columns = append(definition.Columns, column.Name)
 			definition.ColumnTypes = append(definition.ColumnTypes, column.Type)
+			if oid, isBuiltIn := column.GetTypeOID(); !isBuiltIn {
+				definition.TypeOIDs = append(definition.TypeOIDs, oid)
+			}
 		}
 	}
 }
@@ -291,7 +296,14 @@ func areLinksEnforced(table *tenancy.Table, descendants ...*tenancy.Table) bool 
 
 func hasUnenforcedDescendant(table *tenancy.Table, ancestors ...*tenancy.Table) bool {
 	return !slices.Contains(ancestors, table) && slices.ContainsFunc(table.Children, func(link *tenancy.ParentLink) bool {
-		return !link.Enforced || hasUnenforcedDescendant(link.Child, append(ancestors, table)...)
+		return !link.Enforced || detachesChildren(link) || hasUnenforcedDescendant(link.Child, append(ancestors, table)...)
+	})
+}
+
+// detachesChildren reports whether the children of link survive the deletion of their parent by a foreign key's action.
+func detachesChildren(link *tenancy.ParentLink) bool {
+	return slices.ContainsFunc(link.Child.ForeignKeys, func(key tenancy.ForeignKey) bool {
+		return key.Referenced == link.Parent && slices.Contains(key.Columns, link.Column) && (key.OnDelete == tenancy.ActionSetNull || key.OnDelete == tenancy.ActionSetDefault)
 	})
 }
 

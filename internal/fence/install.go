@@ -77,7 +77,8 @@ func saveTableNames(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema)
 	})
 	err := ExecuteDDL(ctx, conn, `DELETE FROM cellshift.classified_table WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) OR relation IN (`+tenancy.ReplacingTablesSQL+`);
 		INSERT INTO cellshift.classified_table (VALUES `+values+` EXCEPT TABLE cellshift.classified_table)
-		ON CONFLICT (schema_name, table_name) DO UPDATE SET relation = excluded.relation`)
+		ON CONFLICT (schema_name, table_name) DO UPDATE SET relation = excluded.relation;
+		SELECT cellshift.save_column_names(`+quoteOIDs(listRelations(schema, func(*tenancy.Table) bool { return true }))+`)`)
 	if err != nil {
 		return fmt.Errorf("save the tables' names: %w", err)
 	}
@@ -127,9 +128,10 @@ func listUnfencedTables(schema *tenancy.Schema) []uint32 {
 
 // saveSettings stores what the SQL functions need to know of schema, and creates the event triggers if the role may.
 func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name domain.CellName) error {
-	const columns = "(cell_name, key_type, default_columns, unfenced_tables)"
-	values := fmt.Sprintf("(%s, %s, %s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(schema.RootKey.GetBaseType()),
-		pg.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)))
+	const columns = "(cell_name, key_type, default_columns, unfenced_tables, missing_rules)"
+	missingRules, _ := json.Marshal(schema.MissingRules) // Strings and booleans cannot fail.
+	values := fmt.Sprintf("(%s, %s, %s, %s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(schema.RootKey.GetBaseType()),
+		pg.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)), pg.QuoteLiteral(string(missingRules)))
 	err := ExecuteDDL(ctx, conn, pg.FormatSQL(`UPDATE cellshift.installation SET @columns@ = @values@ WHERE @columns@ <> @values@;
 		SELECT cellshift.set_deadlock_timeout();
 		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, pg.Operands{

@@ -50,6 +50,12 @@ func EndImport(ctx context.Context, conn *pgx.Conn, lease Lease, rowsRetained bo
 	return wrapError("end import", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("end_import", formatBoolean(rowsRetained))))
 }
 
+// EndDeletedImport is EndImport after the deletion of the tenant's rows. It returns ErrImportChanged if a migration can have
+// added rows to the copy since ClearCascadedChanges, which must precede the deletion.
+func EndDeletedImport(ctx context.Context, conn *pgx.Conn, lease Lease) error {
+	return wrapError("end import", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("end_import_of_unchanged_copy")))
+}
+
 // RevokeEarlierLeases makes the cell refuse the import's generations below lease's, and changes no state. It terminates sessions as BeginImport does.
 func RevokeEarlierLeases(ctx context.Context, conn *pgx.Conn, lease Lease) error {
 	return wrapError("revoke earlier leases", lease.Tenant, executeSQL(ctx, conn, lease.formatCall("take_import_lease")))

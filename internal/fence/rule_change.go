@@ -56,14 +56,15 @@ func CompareRules(ctx context.Context, querier pg.Querier, next *tenancy.Schema)
 			continue
 		}
 		var nextRule *tenancy.OwnerRule
-		if table := next.GetTable(installed.Name); table != nil {
+		table := next.GetTable(installed.Name)
+		if table != nil {
 			nextRule = next.GetOwnerRule(table)
 		}
 		if rootKey := installed.CurrentColumns[installed.Rule.RootKey]; rootKey != "" && (nextRule == nil || nextRule.RootKey != rootKey) {
 			change.ChangesRoot = true
 		}
 		registeredCount := len(installed.Rule.Alternatives)
-		if installed.bindRule(tables) && installed.Rule.CanReassignRows(nextRule) {
+		if installed.bindRule(tables, table) && installed.Rule.CanReassignRows(nextRule) {
 			change.ReassignedTable = installed.Name.String()
 		}
 		if len(installed.Rule.Alternatives) == registeredCount {
@@ -74,9 +75,9 @@ func CompareRules(ctx context.Context, querier pg.Querier, next *tenancy.Schema)
 	return change, nil
 }
 
-// bindRule gives Rule the current names, and removes the alternatives that read a dropped column or parent: the migration
-// has already taken their rows from the tenants, and no file can keep them. It returns false if it has removed them all.
-func (installed installedTable) bindRule(tables []installedTable) bool {
+// bindRule gives Rule the current names, and removes the alternatives that read a dropped column, label or parent: the migration
+// has already taken their rows from the tenants, and no file can keep them. It returns false if it has removed them all. current can be nil.
+func (installed installedTable) bindRule(tables []installedTable, current *tenancy.Table) bool {
 	var remaining []tenancy.OwnerAlternative
 	for _, alternative := range installed.Rule.Alternatives {
 		alternative.Column = installed.CurrentColumns[alternative.Column]
@@ -94,7 +95,7 @@ func (installed installedTable) bindRule(tables []installedTable) bool {
 			alternative.Parent, alternative.ParentColumn = tables[parentIndex].CurrentName, tables[parentIndex].CurrentColumns[alternative.ParentColumn]
 			exists = exists && alternative.ParentColumn != ""
 		}
-		if exists {
+		if exists && (current == nil || alternative.FollowLabels(current)) {
 			remaining = append(remaining, alternative)
 		}
 	}

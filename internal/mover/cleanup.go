@@ -176,6 +176,12 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 				return err
 			}
 		}
+		if _, err := fence.ClearCascadedChanges(ctx, target.Control, job.lease.Tenant); err != nil {
+			return err
+		}
+		if err := target.CheckCatalog(ctx); err != nil { // The cleared changes can be in a new table.
+			return err
+		}
 		if err := deletion.DeleteRows(ctx); err != nil {
 			return err
 		}
@@ -193,7 +199,13 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 		return err
 	}
 	failpoint.Reach("cleanup/before-end-import")
-	if err := fence.EndImport(ctx, target.Control, job.lease, !deletesRows); err != nil {
+	var err error
+	if deletesRows {
+		err = fence.EndDeletedImport(ctx, target.Control, job.lease)
+	} else {
+		err = fence.EndImport(ctx, target.Control, job.lease, true)
+	}
+	if err != nil {
 		return fmt.Errorf("end import: %w", err)
 	}
 	failpoint.Reach("cleanup/after-end-import")

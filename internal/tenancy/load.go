@@ -9,7 +9,7 @@ import (
 	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
-// LoadSchema binds config to the catalog of the database behind querier, and reads the table sizes. Rules follow renamed tables.
+// LoadSchema binds config to the catalog of the database behind querier, and reads the table sizes. Rules follow renamed tables, columns and labels.
 // If a rule contradicts the catalog, the error wraps a *RuleError for each mistake.
 func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schema, error) {
 	catalog, err := loadCatalog(ctx, querier)
@@ -20,8 +20,12 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 	if err != nil {
 		return nil, err
 	}
-	config = renames.renameTables(config)
-	binder := &binder{config: config, catalog: catalog, schema: &Schema{tablesByName: map[TableName]*Table{}}}
+	if err := readFormerNames(ctx, querier, catalog); err != nil {
+		return nil, err
+	}
+	follower := &columnFollower{catalog: catalog}
+	config = follower.followColumns(renames.renameTables(config))
+	binder := &binder{config: config, catalog: catalog, schema: &Schema{tablesByName: map[TableName]*Table{}, MissingRules: map[string][]OwnerAlternative{}}}
 	binder.schema.DefaultColumns = sliceutil.Map(config.defaultColumns, func(column columnReference) string { return column.name })
 	binder.schema.AllowedDifferences, binder.schema.GlobalHome = config.allowedDifferences, config.globalHome
 	if binder.bindRoot() {
@@ -37,7 +41,7 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 	if err != nil {
 		return nil, err
 	}
-	binder.schema.OpenQuestions = append(binder.listOpenQuestions(), extensionQuestions...)
+	binder.schema.OpenQuestions = slices.Concat(binder.listOpenQuestions(), extensionQuestions, follower.questions)
 	binder.schema.Sequences = newSequenceRules(config.sequences, binder.schema.RootKey)
 	return binder.schema, binder.schema.ReadSizes(ctx, querier)
 }
@@ -124,6 +128,7 @@ func (binder *binder) bindTables() {
 			binder.addError(rule.line, "table %s is a partition, and follows its root table %s: remove this rule", name, root)
 		} else if binder.catalog.byName[name] == nil {
 			schema.Missing = append(schema.Missing, name)
+			schema.addMissingRule(name, rule)
 			binder.checkTableCase(name, rule.line)
 		}
 	}
@@ -151,9 +156,9 @@ func (binder *binder) findRule(relation *relation) *tableRule {
 	}
 	rule := &tableRule{remap: listed != nil && listed.remap, hidesUnowned: listed != nil && listed.hidesUnowned}
 	for _, column := range columns {
-		if _, found := relation.GetColumn(column.name); found {
+		if name, found := relation.findDefaultColumn(column.name, columns); found {
 			rule.line = column.line
-			rule.alternatives = append(rule.alternatives, alternativeRule{column: column})
+			rule.alternatives = append(rule.alternatives, alternativeRule{column: columnReference{column.line, name}})
 		}
 	}
 	if len(rule.alternatives) > 0 {

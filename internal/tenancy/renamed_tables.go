@@ -19,17 +19,21 @@ type tableRenames map[TableName]TableName
 const ReplacingTablesSQL = `SELECT c.oid FROM cellshift.classified_table AS replaced JOIN pg_catalog.pg_namespace n ON nspname = replaced.schema_name
 	JOIN pg_catalog.pg_class c ON relnamespace = n.oid AND relname = replaced.table_name AND c.oid <> replaced.relation`
 
+// hasFenceRelation reports whether the schema cellshift has a table or view called name.
+func hasFenceRelation(ctx context.Context, querier pg.Querier, name string) (exists bool, err error) {
+	err = querier.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_class WHERE relname = $1 AND relnamespace = pg_catalog.to_regnamespace('cellshift'))`, name).Scan(&exists)
+	if err != nil {
+		return false, fmt.Errorf("find cellshift.%s: %w", name, err)
+	}
+	return exists, nil
+}
+
 // readTableRenames returns nothing for a database without the fence.
 func readTableRenames(ctx context.Context, querier pg.Querier, catalog *catalog) (tableRenames, error) {
-	var hasRecords bool
-	err := querier.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_class
-		WHERE relname = 'classified_table' AND relnamespace = pg_catalog.to_regnamespace('cellshift'))`).Scan(&hasRecords)
-	if err != nil {
-		return nil, fmt.Errorf("find cellshift.classified_table: %w", err)
-	}
 	renames := tableRenames{}
-	if !hasRecords {
-		return renames, nil
+	hasRecords, err := hasFenceRelation(ctx, querier, "classified_table")
+	if err != nil || !hasRecords {
+		return renames, err
 	}
 	currentNames := map[uint32]TableName{}
 	for _, relation := range catalog.relations {

@@ -53,6 +53,34 @@ func (schema *Schema) GetOwnerRule(table *Table) *OwnerRule {
 	return rule
 }
 
+func (schema *Schema) addMissingRule(name TableName, rule *tableRule) {
+	for _, alternative := range rule.alternatives {
+		described := OwnerAlternative{Column: pg.QuoteIdentifier(alternative.column.name)}
+		if parent := alternative.parent; parent != nil {
+			described.Parent = parent.table.Quote()
+			if parent.key.name != "" {
+				described.ParentColumn = pg.QuoteIdentifier(parent.key.name)
+			}
+		}
+		for _, term := range alternative.when {
+			described.Conditions = append(described.Conditions, OwnerCondition{pg.QuoteIdentifier(term.column.name), append([]string{}, term.values...), term.matchesNull})
+		}
+		schema.MissingRules[name.Quote()] = append(schema.MissingRules[name.Quote()], described)
+	}
+}
+
+// FollowLabels gives the conditions of the alternative, whose columns must have their current names, the current labels of table.
+// It returns false if a condition has lost all of its labels.
+func (described OwnerAlternative) FollowLabels(table *Table) bool {
+	for index := range described.Conditions {
+		term := &described.Conditions[index]
+		if columnIndex := slices.IndexFunc(table.Columns, func(column Column) bool { return column.Quote() == term.Column }); columnIndex >= 0 {
+			term.Values = table.followLabels(table.Columns[columnIndex].Name, term.Values)
+		}
+	}
+	return !slices.ContainsFunc(described.Conditions, func(term OwnerCondition) bool { return len(term.Values) == 0 && !term.MatchesNull })
+}
+
 // CanReassignRows reports whether next, which may be nil, can take a row from the tenant that rule gives it. Alternatives that are
 // appended to an any_of only give unowned rows a tenant, unless a descendant row had passed over such a row to its own next alternative.
 func (rule *OwnerRule) CanReassignRows(next *OwnerRule) bool {

@@ -59,6 +59,8 @@ type Schema struct {
 	Unclassified []TableName
 	// Missing tables have a rule but do not exist on this cell.
 	Missing []TableName
+	// MissingRules has the owner rules of those, by their quoted names. ParentColumn is empty for the primary key.
+	MissingRules map[string][]OwnerAlternative
 	// DefaultColumns has the names under default_columns, in order of precedence.
 	DefaultColumns []string
 	// AllowedDifferences has the patterns under allowed_differences.
@@ -136,6 +138,7 @@ type Table struct {
 
 	majorVersion         int // of the cell's server
 	rootKey              Column
+	formerNames          formerNames
 	keyOperators         []string
 	partitionColumnNames []string
 	alternatives         []*alternative
@@ -183,6 +186,11 @@ func (column Column) Quote() string { return pg.QuoteIdentifier(column.Name) }
 // GetBaseType returns the column's type without domains and modifiers. A cast to it
 // checks no constraint and truncates no value.
 func (column Column) GetBaseType() string { return column.dataType.base.Name }
+
+// GetTypeOID returns the OID of the column's type on its cell.
+func (column Column) GetTypeOID() (oid uint32, isBuiltIn bool) {
+	return column.dataType.OID, column.dataType.OID < firstUnstableOID
+}
 
 var integerLimits = map[string]int64{"smallint": math.MaxInt16, "integer": math.MaxInt32, "bigint": math.MaxInt64}
 

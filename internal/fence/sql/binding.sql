@@ -103,8 +103,11 @@ BEGIN
             ELSE jsonb_build_object('bound_name', bound_name) END),
         array_agg(bound_type) FILTER (WHERE (bound_name, bound_type) IS DISTINCT FROM (quoted_name, registered_type))
     INTO bound_columns, changed_types FROM cellshift.bind_columns(fenced, fenced.relation);
-    -- A new type changes the source, because cached plans fail until the function is replaced.
-    bound := bound || jsonb_strip_nulls(jsonb_build_object('changed_types', changed_types, 'is_rebound', nullif(relations.is_rebound OR changed_types IS NOT NULL, false),
+    -- A new type changes the source, because cached plans fail until the function is replaced. It can have an old type's name.
+    bound := bound || jsonb_strip_nulls(jsonb_build_object('changed_types', changed_types, 'type_salt', (
+            SELECT ' /* types ' || string_agg(atttypid::text, ' ' ORDER BY attnum) || ' */' FROM pg_attribute
+            WHERE attrelid = fenced.relation AND atttypid >= 16384 AND (attname = ANY (fenced.column_names) OR attnum = ANY (fenced.column_numbers))),
+        'is_rebound', nullif(relations.is_rebound OR changed_types IS NOT NULL, false),
         'operands', ARRAY(SELECT operand || coalesce(bound_columns -> cellshift.quote_name(operand ->> 'column'), '{}')
             FROM jsonb_array_elements(relations.operands) WITH ORDINALITY AS elements(operand, operand_index) ORDER BY operand_index)));
     IF NOT relations.is_complete THEN -- Every row would be dangling.

@@ -20,7 +20,8 @@ DECLARE
 BEGIN
     PERFORM cellshift.lock_filter();
     has_import := EXISTS (SELECT FROM cellshift.ownership WHERE state = 'importing') OR EXISTS (
-        SELECT FROM cellshift.ownership WHERE state = 'sealed' AND EXISTS (SELECT FROM cellshift.detached_parent WHERE tenant = ownership.tenant COLLATE "default"))
+        SELECT FROM cellshift.ownership WHERE state = 'sealed' AND (EXISTS (SELECT FROM cellshift.detached_parent WHERE tenant = ownership.tenant COLLATE "default")
+            OR EXISTS (SELECT FROM cellshift.fenced_table WHERE definition ? 'recorded_name'))) -- A cascade can claim a key at any time.
         OR EXISTS (SELECT FROM cellshift.earlier_transaction WHERE is_import AND cellshift.is_import_expected(tenant, epoch));
     PERFORM cellshift.define_predicate('cellshift.has_import()', has_import::text);
     -- The record of an activated tenant serves only its export.

@@ -28,6 +28,8 @@ BEGIN
             SELECT objid FROM pg_event_trigger_ddl_commands()
             WHERE object_type IN ('table', 'table column') AND schema_name NOT IN ('pg_temp', 'cellshift', 'cellshift_admin') AND NOT in_extension
             UNION
+            SELECT polrelid FROM pg_event_trigger_ddl_commands() JOIN pg_policy ON pg_policy.oid = objid WHERE object_type = 'policy' AND NOT in_extension
+            UNION
             SELECT pg_class.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class ON relnamespace = objid AND relkind IN ('r', 'p')
             WHERE object_type = 'schema' AND NOT in_extension);
     END IF;
@@ -58,7 +60,7 @@ BEGIN
     DROP EVENT TRIGGER IF EXISTS cellshift_sql_drop;
     DROP EVENT TRIGGER IF EXISTS cellshift_table_rewrite;
     CREATE EVENT TRIGGER cellshift_ddl_command_end ON ddl_command_end
-        WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA', 'REVOKE')
+        WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE POLICY', 'CREATE SCHEMA', 'ALTER SCHEMA', 'REVOKE')
         EXECUTE FUNCTION @schema@.handle_ddl();
     CREATE EVENT TRIGGER cellshift_sql_drop ON sql_drop EXECUTE FUNCTION @schema@.handle_ddl();
     CREATE EVENT TRIGGER cellshift_table_rewrite ON table_rewrite EXECUTE FUNCTION @schema@.handle_ddl();

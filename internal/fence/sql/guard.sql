@@ -49,7 +49,8 @@ BEGIN
     IF current_state = 'active' THEN
         RETURN 'active';
     ELSIF current_state IN ('sealed', 'importing') THEN
-        IF cellshift.admit_migration(tenant_key) THEN
+        -- The admission can have waited for the end of a purge.
+        IF (CASE WHEN cellshift.admit_migration(tenant_key) THEN cellshift.get_state(tenant_key) <> 'foreign' END) THEN
             RETURN 'active';
         END IF;
     END IF;

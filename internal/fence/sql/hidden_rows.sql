@@ -61,6 +61,25 @@ BEGIN
     END IF;
 END $$;
 
+-- Stops forcing row security on those of relations that have got a policy of the application, which would otherwise bind the table's
+-- owner. The application's own FORCE changes nothing in the catalog then, so any statement that may be one makes FORCE permanent.
+CREATE OR REPLACE FUNCTION cellshift.follow_row_security(relations oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    call_stack text;
+    forced regclass;
+BEGIN
+    FOR forced IN SELECT relation FROM cellshift.forced_table JOIN pg_class ON oid = relation WHERE oid = ANY (relations) LOOP
+        GET DIAGNOSTICS call_stack = PG_CONTEXT;
+        IF concat(current_query(), ' ', call_stack) COLLATE "C" ~* E'\\mforce\\M' THEN
+            DELETE FROM cellshift.forced_table WHERE relation = forced;
+        ELSIF EXISTS (SELECT FROM pg_policy WHERE polrelid = forced AND NOT starts_with(polname, 'cellshift_')) THEN
+            DELETE FROM cellshift.forced_table WHERE relation = forced;
+            PERFORM cellshift.execute_ddl(format('ALTER TABLE %s NO FORCE ROW LEVEL SECURITY', forced));
+        END IF;
+    END LOOP;
+END $$;
+
 -- Gives relation the one policy policy_name, or none if that is NULL. The policy cellshift_allow_all means that the
 -- application has not enabled row security. It is false beside another permissive policy, which it would otherwise void.
 CREATE OR REPLACE FUNCTION cellshift.set_hiding_policy(relation regclass, policy_name text, owner_expression text) RETURNS void
@@ -75,6 +94,7 @@ BEGIN
         PERFORM cellshift.execute_ddl(format('DROP POLICY %I ON %s', old_name, relation));
     END LOOP;
     IF policy_name IS NULL THEN
+        DELETE FROM cellshift.forced_table WHERE forced_table.relation = $1;
         IF EXISTS (SELECT FROM pg_policy WHERE polrelid = relation AND polname = 'cellshift_allow_all') THEN
             PERFORM cellshift.execute_ddl(format('DROP POLICY cellshift_allow_all ON %s', relation));
             IF NOT has_own_policy THEN
@@ -90,6 +110,8 @@ BEGIN
             RAISE EXCEPTION 'hide_unowned would activate the policies of table %, whose row security is disabled', relation
                 USING ERRCODE = 'object_not_in_prerequisite_state';
         END IF;
+        -- Only the event triggers notice the application's FORCE.
+        INSERT INTO cellshift.forced_table SELECT oid FROM pg_class WHERE oid = $1 AND NOT relforcerowsecurity AND cellshift.has_event_triggers() ON CONFLICT DO NOTHING;
         PERFORM cellshift.execute_ddl(format($sql$DROP POLICY IF EXISTS cellshift_allow_all ON %1$s;
             CREATE POLICY cellshift_allow_all ON %1$s USING (NOT EXISTS (
                 SELECT FROM pg_policy WHERE polrelid = %1$L::regclass AND polpermissive AND polname <> 'cellshift_allow_all'));

@@ -1,43 +1,5 @@
 -- What the event triggers do in the transaction of a migration.
 
--- Registers a table that Install has not seen: with the rule of an earlier table of the same
--- name, or else through the first default column that it has.
-CREATE OR REPLACE FUNCTION cellshift.register_new_table(root oid) RETURNS void
-LANGUAGE plpgsql AS $$
-DECLARE
-    table_name text := cellshift.quote_table(root);
-    new_definition jsonb;
-    owner_column text;
-    key_columns text[];
-BEGIN
-    SELECT definition INTO new_definition FROM cellshift.fenced_table
-    WHERE quoted_name = table_name AND definition_digest <> ''
-        AND column_names <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = root);
-    IF NOT FOUND THEN
-        SELECT attname INTO owner_column FROM pg_attribute, cellshift.installation
-        WHERE attrelid = root AND attname = ANY (default_columns) AND NOT root = ANY (unfenced_tables)
-        ORDER BY array_position(default_columns, attname::text) LIMIT 1;
-        IF NOT FOUND THEN
-            RETURN;
-        END IF;
-        key_columns := ARRAY(
-            SELECT attname FROM pg_constraint CROSS JOIN unnest(conkey) WITH ORDINALITY AS key(number, key_index)
-            JOIN pg_attribute ON attrelid = root AND attnum = number
-            WHERE conrelid = root AND contype = 'p' ORDER BY key_index);
-        new_definition := jsonb_build_object('name', table_name, 'is_shared', false,
-            'columns', ARRAY(SELECT DISTINCT unnest(key_columns || owner_column)), 'owner_column_names', ARRAY[owner_column], 'key_column_names', key_columns,
-            'ancestors', '[]'::jsonb, 'owner_foreign_keys', '[]'::jsonb, 'link_columns', '[]'::jsonb, 'link_enforced', '[]'::jsonb,
-            'operands', ARRAY(SELECT jsonb_build_object('column', unnest(owner_column || key_columns))),
-            'templates', jsonb_build_object('owner', 'cellshift.format_value(%1$s)', 'usual_owner', 'cellshift.format_value(%1$s)', 'owner_columns', 'concat(%1$s)',
-                'key', (SELECT format('ARRAY[%s]::pg_catalog.text[]', string_agg(format('cellshift.format_value(%%%s$s) COLLATE pg_catalog."C"', 1 + key_index), ', '))
-                        FROM generate_subscripts(key_columns, 1) AS key_index),
-                'is_dangling', 'false', 'needs_owner', 'true', 'links', 'NULL::text[]', 'successor', 'NULL::text[]'));
-    END IF;
-    IF NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = root AND definition = new_definition) THEN
-        PERFORM cellshift.register_table(root, new_definition, '');
-    END IF;
-END $$;
-
 -- Updates the fence of relations, and of the tables whose rules read them. It enables a trigger that the statement
 -- has disabled only on a cell that must refuse a tenant's writes. Elsewhere Install does that, and the mover detects it.
 CREATE OR REPLACE FUNCTION cellshift.reconcile_tables(relations oid[]) RETURNS void
@@ -57,11 +19,12 @@ BEGIN
         SELECT tgrelid FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid AND NOT relispartition
         WHERE tgname = 'cellshift_truncate' AND tgrelid NOT IN (SELECT relation FROM cellshift.fenced_table)
             AND EXISTS (SELECT FROM pg_class WHERE oid = ANY (relations) AND relkind = 'p'));
+    relations := relations || ARRAY(SELECT relation FROM cellshift.fenced_table WHERE definition_digest = '' AND cellshift.get_array(definition, 'provisional_tables')::oid[] && relations);
 
     FOR affected IN
         SELECT oid FROM pg_class WHERE oid = ANY (relations) AND relkind IN ('r', 'p') AND relpersistence <> 't'
             AND relnamespace <> 'cellshift'::regnamespace
-            AND NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = oid AND definition_digest <> '')
+            AND NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = oid AND definition_digest <> '') ORDER BY oid
     LOOP
         PERFORM cellshift.register_new_table(affected);
     END LOOP;
@@ -94,6 +57,28 @@ BEGIN
         -- The migration commits before a freeze or after it, so the mover's last check of the catalog is final.
         PERFORM cellshift.lock_exporting_tenants('infinity');
     END IF;
+    PERFORM cellshift.check_replaced_columns(relations), cellshift.follow_row_security(relations);
+END $$;
+
+-- A migration may write a copy, and records that in cascaded_change. The lock excludes one that has not committed.
+CREATE OR REPLACE FUNCTION cellshift.end_import_of_unchanged_copy(tenant_key text, route_epoch bigint, new_generation bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    original_timeout text := current_setting('lock_timeout');
+    is_changed boolean;
+BEGIN
+    BEGIN
+        PERFORM set_config('lock_timeout', '200ms', true);
+        LOCK TABLE cellshift.cascaded_change IN SHARE ROW EXCLUSIVE MODE;
+        PERFORM set_config('lock_timeout', original_timeout, true);
+        is_changed := EXISTS (SELECT FROM cellshift.cascaded_change WHERE tenant = tenant_key);
+    EXCEPTION WHEN lock_not_available THEN
+        is_changed := true;
+    END;
+    IF is_changed THEN
+        RAISE EXCEPTION 'a migration or a referential action has written a copy on this cell during the deletion of tenant %', tenant_key USING ERRCODE = 'CS004';
+    END IF;
+    PERFORM cellshift.end_import(tenant_key, route_epoch, new_generation, false);
 END $$;
 
 -- Ignores can_add_sequences: without the schema cellshift_admin, a separate event trigger offsets new sequences.

@@ -60,7 +60,7 @@ DECLARE
     is_rebound boolean := bound ? 'is_rebound';
     has_event_triggers boolean := cellshift.has_event_triggers();
     -- A migration creates functions of its own, so that it does not wait for another that creates the same ones.
-    salt text := CASE WHEN is_rebound OR fenced.definition_digest = '' THEN format(' /* %s */', root) ELSE '' END;
+    salt text := CASE WHEN is_rebound OR fenced.definition_digest = '' THEN format(' /* %s */', root) ELSE '' END || coalesce(bound ->> 'type_salt', '');
     arguments text := format('%L, TG_RELID, TG_OP, OLD.ctid, NEW.ctid, OLD, NEW', root);
     has_expected_types text := cellshift.render_type_check(fenced);
     -- A definition of format version 2 has no lists of columns.

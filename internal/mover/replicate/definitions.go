@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"github.com/jackc/pgerrcode"
@@ -22,6 +23,8 @@ type definitionState struct {
 	views      viewState
 	// tenantSequences has the quoted names of the sequences that move with the tenant.
 	tenantSequences []string
+	// hasEventTriggers is true if the source had the event triggers at the last gate.
+	hasEventTriggers atomic.Bool
 }
 
 func newComparedCell(endpoint *cells.Endpoint) schemadiff.Cell {

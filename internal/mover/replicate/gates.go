@@ -42,6 +42,7 @@ var cutoverGates = []gate{
 	(*run).checkChunkRecords,
 	(*run).checkDefinitionsAndSequences,
 	(*run).checkSupportedSchema,
+	(*run).checkOpenMigrations,
 	(*run).refreshViews,
 	(*run).checkLogins,
 	(*run).checkGlobalTables,
@@ -53,7 +54,7 @@ var cutoverGates = []gate{
 // drainChecks run inside the pause, concurrently with each other and with the final round. Each should take
 // one round trip, on a pooled connection. An error aborts the attempt; errNotDrained does so without ending the run.
 var drainChecks = []runStep{
-	func(run *run, ctx context.Context) error { return run.source.CheckCatalog(ctx) },
+	(*run).checkSourceCatalog,
 	func(run *run, ctx context.Context) error { return run.target.CheckCatalog(ctx) },
 	(*run).checkSequences,
 	(*run).checkDefinitionVersions,
