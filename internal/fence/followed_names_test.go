@@ -16,6 +16,7 @@ func TestOutdatedFileFollowsColumnsAndLabels(t *testing.T) {
   upload: {any_of: [{parent: {column: model, table: note}, when: {kind: NOTE}}, {parent: {column: model, table: project}, when: {kind: PROJECT}}, {column: legacy_id}]}
 references: [{from: upload, column: stripe_id, to: none}]`)
 	f.moveAway()
+	initialQuestionCount := len(f.loadSchema().OpenQuestions)
 	for _, step := range []struct {
 		migration                       string
 		alternativeCount, questionCount int
@@ -28,7 +29,7 @@ references: [{from: upload, column: stripe_id, to: none}]`)
 		f.execute(f.app, step.migration)
 		schema := f.loadSchema()
 		require.Empty(t, schema.Unclassified)
-		require.Len(t, schema.OpenQuestions, step.questionCount, step.migration)
+		require.Len(t, schema.OpenQuestions, initialQuestionCount+step.questionCount, step.migration)
 		require.Len(t, schema.GetOwnerRule(schema.GetTable(tenancy.TableName{Schema: "public", Name: "upload"})).Alternatives, step.alternativeCount)
 		change, err := fence.CompareRules(f.ctx, f.admin, schema)
 		require.NoError(t, err)

@@ -14,7 +14,7 @@ END
 
 
 -- guard_write_HASH
--- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* 88593991 */) RETURNS void SET search_path = pg_catalog, pg_temp
+-- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* 88593991 */ /* types 16449 */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE
     is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; has_undeclared_type boolean;
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
@@ -51,6 +51,10 @@ BEGIN
     fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}', 'false');
     IF fenced IS NOT NULL THEN
+        -- No abort or purge would find a row that an action has taken from the copy.
+        IF TG_OP = 'UPDATE' AND is_reparented AND new_owner IS DISTINCT FROM old_owner AND new_is_dangling IS NOT TRUE THEN
+            PERFORM cellshift.raise_refusal(fenced[1], fenced[2]);
+        END IF;
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
     ELSIF needs_owner THEN
         PERFORM cellshift.guard_unowned_row(root, new_key, has_undeclared_type);
@@ -58,13 +62,13 @@ BEGIN
 END
 
 -- find_owner_HASH
--- (TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */) RETURNS text SET search_path = pg_catalog, pg_temp
+-- (TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */ /* types 16449 */) RETURNS text SET search_path = pg_catalog, pg_temp
 #variable_conflict use_column
 DECLARE cellshift_owner pg_catalog.text;
 BEGIN cellshift_owner := (COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text); RETURN cellshift_owner; END
 
 -- admit_write_HASH
--- (root_digits bytea, cellshift_owner text, cellshift_checks_snapshot boolean, TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */ /* 903856608 */, cellshift_link_columns text[]) RETURNS boolean
+-- (root_digits bytea, cellshift_owner text, cellshift_checks_snapshot boolean, TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */ /* 903856608 */, cellshift_link_columns text[] /* types 16449 */) RETURNS boolean
 BEGIN
     IF NOT (cellshift.has_fenced_rows() AND cellshift_checks_snapshot AND cellshift.has_outdated_snapshot()) AND (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR OLD."100%" OPERATOR(pg_catalog.=) NEW."100%" AND pg_catalog.record_image_eq(ROW(OLD."org_id"), ROW(NEW."org_id"))) THEN
         IF cellshift.is_unfiltered(cellshift_owner) THEN RETURN true; END IF;

@@ -20,7 +20,7 @@ DECLARE
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN
-    is_reparented := TG_OP = 'UPDATE' AND concat(OLD."org_id") IS DISTINCT FROM concat(NEW."org_id") COLLATE "C";
+    is_reparented := TG_OP = 'UPDATE' AND ROW(OLD."org_id")::pg_catalog.text IS DISTINCT FROM ROW(NEW."org_id")::pg_catalog.text COLLATE "C";
     IF TG_OP <> 'INSERT' THEN
         old_owner := cellshift.format_value(OLD."org_id");
         old_key := ARRAY[cellshift.format_value(OLD."id") COLLATE pg_catalog."C"]::pg_catalog.text[];
@@ -51,6 +51,10 @@ BEGIN
     fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}', NULL);
     IF fenced IS NOT NULL THEN
+        -- No abort or purge would find a row that an action has taken from the copy.
+        IF TG_OP = 'UPDATE' AND is_reparented AND new_owner IS DISTINCT FROM old_owner AND new_is_dangling IS NOT TRUE THEN
+            PERFORM cellshift.raise_refusal(fenced[1], fenced[2]);
+        END IF;
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
     ELSIF needs_owner THEN
         PERFORM cellshift.guard_unowned_row(root, new_key, has_undeclared_type);

@@ -52,6 +52,10 @@ BEGIN
     fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}', 'false');
     IF fenced IS NOT NULL THEN
+        -- No abort or purge would find a row that an action has taken from the copy.
+        IF TG_OP = 'UPDATE' AND is_reparented AND new_owner IS DISTINCT FROM old_owner AND new_is_dangling IS NOT TRUE THEN
+            PERFORM cellshift.raise_refusal(fenced[1], fenced[2]);
+        END IF;
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
     ELSIF needs_owner THEN
         PERFORM cellshift.guard_unowned_row(root, new_key, has_undeclared_type);
