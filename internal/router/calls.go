@@ -42,6 +42,11 @@ func (tr *translator) admitCalls(info *sqlscan.Statement, sql string, arguments 
 			return err
 		}
 	}
+	if (effects.Flags | info.Flags).Has(sqlscan.FlagReadsRandom) {
+		if err := tr.state.admitRandomRead(); err != nil {
+			return err
+		}
+	}
 	if info.Kind.AccessesData() {
 		tr.backend.RecordDataAccess()
 	}

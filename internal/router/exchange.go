@@ -72,6 +72,8 @@ type attachment struct {
 	isPinned bool
 	// pinningTenants are those whose transactions have created the state of a pinned session. It is nil for any other.
 	pinningTenants []pinningTenant
+	// remoteTenant is nil unless the end of a transaction has returned a pinned session to this tenant, which was on another cell.
+	remoteTenant *routes.Tenant
 	// isSynchronized means that the backend has been sent nothing since its last ReadyForQuery.
 	isSynchronized bool
 
@@ -117,6 +119,8 @@ type round struct {
 	noticeDeadline time.Time
 	// committingTenants has the session's tenant at each translated COMMIT that has not completed.
 	committingTenants []*routes.Tenant
+	// deferredTag is a CommandComplete that the client gets with the next ReadyForQuery, unless an error precedes that.
+	deferredTag wire.Message
 	// undoLength is the length of the undo log before the message that is being translated.
 	undoLength int
 	failure    *pgconn.PgError

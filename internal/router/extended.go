@@ -211,7 +211,7 @@ func (tr *translator) translateExecute(message wire.Message) error {
 			return err
 		}
 	}
-	tr.sendFollowUps(info, executed.SQL)
+	tr.sendFollowUps(tr.listFollowUps(info, executed.SQL))
 	if isDiscardAll(info) {
 		// The reset has committed, so a later error of the pipeline must not undo the restoration.
 		tr.sendSync()

@@ -40,8 +40,8 @@ func (tr *translator) listFollowUps(info *sqlscan.Statement, sql string) (follow
 	}
 }
 
-func (tr *translator) sendFollowUps(info *sqlscan.Statement, sql string) {
-	for _, next := range tr.listFollowUps(info, sql) {
+func (tr *translator) sendFollowUps(followUps []followUp) {
+	for _, next := range followUps {
 		tr.sendInternal(pool.NewInternalStatement(next.sql), noArguments, next.source)
 	}
 }

@@ -2,14 +2,12 @@ package router
 
 import (
 	"encoding/binary"
-	"fmt"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
@@ -223,16 +221,10 @@ func (g readGuard) runSessionGuard() error {
 	return g.receiveResponses()
 }
 
-// formatGuard returns the guard as a statement for a script.
-func (g readGuard) formatGuard(statements []sqlscan.Statement, canReplay bool) string {
+// formatGuard returns the guard as a statement for a script. It is the full check, since an earlier statement could deallocate a prepared one.
+func (g readGuard) formatGuard(canReplay bool) string {
 	g.round.hasSentGuard, g.round.checkedEpoch = true, g.getMinimumEpoch()
-	key, maxWait := string(g.transaction.tenant.Key), g.getMaxWaitMilliseconds(canReplay)
-	// An earlier statement of the script could deallocate the prepared guard.
-	if len(statements) > 1 || !isASCII(key) {
-		return g.formatInlineGuard("SELECT "+admitSQL, maxWait)
-	}
-	// A quoted constant gets its parameter's type without a cast.
-	return fmt.Sprintf(`EXECUTE "%s"(%s, '%d', %d); `, g.prepareGuard(g.selectGuard()).Name, pg.QuoteLiteral(key), g.round.checkedEpoch, maxWait)
+	return g.formatInlineGuard("SELECT "+admitSQL, g.getMaxWaitMilliseconds(canReplay))
 }
 
 // recordAdmission handles the row that a guard returns after a full check.

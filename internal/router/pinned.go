@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,8 @@ import (
 
 // routeCheckInterval is how soon a pinned session notices that its tenant has moved.
 const routeCheckInterval = 50 * time.Millisecond
+
+var errPinningTenantMoved = errors.New("a tenant for which the session has state has moved")
 
 // waitWhilePinned waits for the client's next message, while a second goroutine serves the backend.
 // Its result is a timeout if the wait was interrupted.
@@ -89,16 +92,20 @@ func hasMovedTenant(tenants []pinningTenant, cell domain.CellName) bool {
 	})
 }
 
+// isOnOtherCell reports whether the session is pinned to a cell that cannot serve tenant, which can be nil.
+func (e *exchange) isOnOtherCell(tenant *routes.Tenant) bool {
+	return e.isPinned && tenant != nil && tenant.GetRoute().Cell != e.group.Address.Name
+}
+
 // checkPinnedRoute ends a pinned session whose tenant has moved.
 func (e *exchange) checkPinnedRoute() error {
-	tenant, cell := e.transaction.tenant, e.group.Address.Name
-	if tenant != nil && tenant.GetRoute().Cell != cell || hasMovedTenant(e.pinningTenants, cell) {
+	if tenant := e.transaction.tenant; tenant != e.remoteTenant && e.isOnOtherCell(tenant) || hasMovedTenant(e.pinningTenants, e.group.Address.Name) {
 		return newPinnedCutoverError()
 	}
 	return nil
 }
 
-// watchPinnedRequest cancels the running request when the session's locks have stopped excluding the tenant's other clients.
+// watchPinnedRequest ends the running request when the session's locks have stopped excluding the tenant's other clients.
 func (e *exchange) watchPinnedRequest() (stopWatching func()) {
 	ctx, cancel := context.WithCancel(e.router.ctx)
 	tenants, cell := e.pinningTenants, e.group.Address.Name
@@ -106,12 +113,23 @@ func (e *exchange) watchPinnedRequest() (stopWatching func()) {
 	watcher.Go(func() {
 		for pg.Sleep(ctx, routeCheckInterval) == nil {
 			if hasMovedTenant(tenants, cell) {
-				e.cancel.cancelRequest(e.router.ctx)
+				e.cancel.endPinnedRequest()
 			}
 		}
 	})
 	return func() {
 		cancel()
 		watcher.Wait()
+	}
+}
+
+// endPinnedRequest cancels a request that has not written. It closes the backend of any other, for the reason that abandonRequest has.
+func (c *cancelState) endPinnedRequest() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.interruptWait()
+	if c.target != nil && c.closeCause == nil && !c.target.TryCancelReader() {
+		c.closeCause = errPinningTenantMoved
+		_ = c.target.Close() // The session's read reports the loss.
 	}
 }

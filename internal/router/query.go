@@ -7,6 +7,9 @@ import (
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
+// textResultArguments are those of a Bind without parameters whose results are text.
+var textResultArguments = make([]byte, 6)
+
 // translateQuery serves Query or FunctionCall, each of which ends with an implied Sync.
 func (tr *translator) translateQuery(message wire.Message) error {
 	// After an error in earlier messages, the server would ignore this one.
@@ -37,13 +40,15 @@ func (tr *translator) sendQuery(message wire.Message) error {
 		return err
 	}
 	statements := tr.scanStatements(sql)
-	// Outside a transaction block the guard must be in the text. On PostgreSQL 18, neither a Query
-	// with one statement nor a Sync after it commits the transaction that an Execute has begun.
-	kind := statements[0].Kind
-	if len(statements) > 1 || !tr.transaction.isExplicit && kind.AccessesData() && kind != sqlscan.KindStandalone {
+	info := &statements[0]
+	isAutocommit := !tr.transaction.isExplicit && info.Kind.AccessesData() && info.Kind != sqlscan.KindStandalone
+	if len(statements) > 1 || isAutocommit && (info.Kind == sqlscan.KindCopyIn || sqlscan.IsFetch(sql)) {
+		// These differ in the extended protocol, so their guard is in the text.
 		return tr.sendScript(sql, statements)
 	}
-	info := &statements[0]
+	if isAutocommit {
+		return tr.sendAutocommitQuery(message, sql, statements)
+	}
 	if isLocal(info) {
 		if isHandled, err := tr.executeLocally(info, sql); isHandled {
 			return err
@@ -58,8 +63,48 @@ func (tr *translator) sendQuery(message wire.Message) error {
 	if err := tr.receiveResponses(); err != nil {
 		return err
 	}
-	tr.sendFollowUps(info, sql)
+	tr.sendFollowUps(tr.listFollowUps(info, sql))
 	return nil
+}
+
+// sendAutocommitQuery serves one statement outside a transaction block, and leaves its text unchanged for current_query().
+// On PostgreSQL 18, neither a Query with one statement nor a Sync after it commits the transaction that an Execute has begun.
+// On earlier versions it commits before any follow-up. So the statement uses the extended protocol if the router executes one of its own.
+func (tr *translator) sendAutocommitQuery(message wire.Message, sql string, statements []sqlscan.Statement) error {
+	if err := tr.admitScript(sql, statements); err != nil {
+		return err
+	}
+	info, pendingCount := &statements[0], len(tr.pending)
+	if tr.mayReturnRowsOfRule(info) {
+		tr.sendAdmittedScript(sql, statements)
+		return nil
+	}
+	if err := tr.guard.guardStatement(info, sql, false); err != nil {
+		return err
+	}
+	isGuardExecuted := tr.transaction.tenant != nil && (len(tr.pending) == pendingCount || tr.pending[len(tr.pending)-1].source != originBoundGuard)
+	tr.recordProgress(info, sql)
+	tr.backend.Unnamed = nil
+	followUps, readsTypes := tr.listFollowUps(info, sql), info.Flags.Has(sqlscan.FlagReadsTypes)
+	if !isGuardExecuted && len(followUps) == 0 && !tr.guard.needsImplicitCommitGuard() {
+		tr.forwardMessage(message).readsTypes = readsTypes
+		return nil
+	}
+	output := wire.AppendBind(wire.AppendParse(tr.backend.Output, "", sql, nil), "", "", textResultArguments)
+	tr.backend.Output = wire.AppendExecute(wire.AppendTargeted(output, wire.Describe, wire.TargetPortal, ""), "")
+	for _, requestType := range []byte{wire.Parse, wire.Bind, wire.Describe, wire.Execute} {
+		expected := tr.expectResponse(requestType, originClient)
+		expected.isConvertedQuery, expected.readsTypes = true, readsTypes
+	}
+	tr.sendFollowUps(followUps)
+	tr.sendCommittingSync()
+	return nil
+}
+
+// mayReturnRowsOfRule reports whether a rule, such as that of pg_settings, can add a SELECT to info. The extended protocol drops its rows.
+func (tr *translator) mayReturnRowsOfRule(info *sqlscan.Statement) bool {
+	mayWrite := info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagWrites)
+	return mayWrite && (info.Flags.Has(sqlscan.FlagChangesSettings) || tr.group.Catalog.HasWriteRule())
 }
 
 func (tr *translator) forwardQuery(message wire.Message, info *sqlscan.Statement, sql string) error {

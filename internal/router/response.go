@@ -44,6 +44,8 @@ type expectation struct {
 	source      origin
 	readsTypes  bool
 	undoLength  int
+	// isConvertedQuery means that the client has sent a Query, and sees only the responses that a Query has.
+	isConvertedQuery bool
 	// reply is a response of the router's own.
 	reply []byte
 	// parsed is the statement that the backend lacks if this message fails or is skipped.
@@ -66,6 +68,15 @@ func (e *expectation) getOrigin() origin {
 		return e.script.results[e.script.completedCount]
 	}
 	return e.source
+}
+
+// isLastStatementOfQuery reports whether the next tag is the last of a client's Query, and other messages or statements follow it.
+func (e *expectation) isLastStatementOfQuery() bool {
+	if e.script == nil {
+		return e.isConvertedQuery
+	}
+	later := e.script.results[min(e.script.completedCount+1, len(e.script.results)):]
+	return len(later) > 0 && !slices.Contains(later, originClient)
 }
 
 // responseReader matches the messages of the attached backend with exchange.pending, during one call of receiveResponses.
@@ -101,6 +112,7 @@ func (r responseReader) handleResponses() error {
 		case wire.ReadyForQuery:
 			r.backend.Status, r.isSynchronized, isLast = message[len(message)-1], true, true
 			r.transaction.recordStatus(r.backend.Status)
+			r.client.Output, r.round.deferredTag = append(r.client.Output, r.round.deferredTag...), nil
 		case wire.ParameterStatus:
 			r.backend.RecordParameter(message)
 		case wire.NoticeResponse:
@@ -185,6 +197,10 @@ func (r responseReader) handleResult(current *expectation, message wire.Message)
 	case wire.CommandComplete:
 		r.relay.stopRelay()
 		r.handleCompletion(source, message.GetBody())
+		if source == originClient && current.isLastStatementOfQuery() {
+			// The server sends that tag only after an implicit commit has succeeded.
+			r.round.deferredTag, source = slices.Clone(message), originRouter
+		}
 		if current.script != nil {
 			current.script.completedCount++
 		}
@@ -195,7 +211,7 @@ func (r responseReader) handleResult(current *expectation, message wire.Message)
 		}
 		isLast = !current.endsWithReadyForQuery()
 	}
-	if source != originClient {
+	if source != originClient || current.isConvertedQuery && slices.Contains([]byte{wire.ParseComplete, wire.BindComplete, wire.NoData}, message.GetType()) {
 		return isLast, nil
 	}
 	r.client.Output = append(r.client.Output, message...)
@@ -239,6 +255,7 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 		return &backendError{cause: failure, isReported: true, precedesCommit: r.precedesCommit(current)}
 	}
 	r.relay.stopRelay()
+	r.round.deferredTag = nil
 	r.undoStatementChanges(current.undoLength)
 	if failure.Code == pgerrcode.InvalidSQLStatementName && strings.Contains(failure.Message, pool.StatementPrefix) {
 		// A function can have run DEALLOCATE ALL.

@@ -78,6 +78,8 @@ func (s *session) handleLostBackend(err error) error {
 	case (!s.round.isReplayable || !endedBeforeGuard) && s.isCancelledWriter(lost):
 		refusedRequests.Inc()
 		return newCancelledWriterError()
+	case errors.Is(lost.cause, errPinningTenantMoved) && !s.round.mayCommit:
+		return newPinnedCutoverError()
 	case s.round.isReplayable && wasStandby:
 		s.round.retry = retry{reason: retryOnPrimary}
 	case s.round.isReplayable && (!s.transaction.isStarted || endedBeforeGuard):

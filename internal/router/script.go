@@ -38,6 +38,12 @@ func (tr *translator) sendScript(sql string, statements []sqlscan.Statement) err
 		}
 		return err
 	}
+	tr.sendAdmittedScript(sql, statements)
+	return nil
+}
+
+// sendAdmittedScript is the part of sendScript that follows admitScript.
+func (tr *translator) sendAdmittedScript(sql string, statements []sqlscan.Statement) {
 	needsProbe := tr.transaction.isExplicit && !tr.transaction.isFailed && tr.guard.needsReplayProbe()
 	edited := &tr.script
 	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}
@@ -52,7 +58,7 @@ func (tr *translator) sendScript(sql string, statements []sqlscan.Statement) err
 				edited.insertStatement(info.Start, replayProbeStatement.SQL+";", originReplayProbe)
 			}
 			needsGuard, needsProbe = false, false
-			edited.insertStatement(info.Start, tr.guard.formatGuard(statements, canReplay), originGuard)
+			edited.insertStatement(info.Start, tr.guard.formatGuard(canReplay), originGuard)
 		}
 		if guard := tr.findFreezeGuard(info, sql[info.Start:info.End]); guard != "" {
 			edited.insertStatement(info.Start, tr.guard.formatInlineGuard(guard, 0), originGuard)
@@ -84,7 +90,6 @@ func (tr *translator) sendScript(sql string, statements []sqlscan.Statement) err
 	tr.backend.Output, tr.backend.Unnamed = edited.appendQuery(tr.backend.Output), nil
 	query := tr.expectResponse(wire.Query, originClient)
 	query.script, query.readsTypes = edited, readsTypes
-	return nil
 }
 
 // admitScript applies the script's changes of tenant, checks its statements, and attaches a backend.

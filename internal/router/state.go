@@ -22,6 +22,8 @@ type stateKeeper struct {
 	poolClient pool.Client
 	// lastTenant is the one to which the state that recordSessionState finds belongs: that of the last transaction on the leased backend.
 	lastTenant pinningTenant
+	// seededBackend has a seed of random() that one transaction has set for later ones, or is nil. No other client gets such a backend.
+	seededBackend *pool.Backend
 	// hasHiddenSettings means that the backend can have a setting whose name the router does not know. It implies isPinned between transactions.
 	hasHiddenSettings bool
 	// hasReadSequenceState means that one of the session's statements could call currval or lastval. It is never cleared.
@@ -50,6 +52,7 @@ func (k *stateKeeper) finishBackendRound() error {
 		}
 		k.hasHiddenSettings = k.hasHiddenSettings || t.effects.Has(sqlscan.FlagHidesSettingName)
 		k.saveSessionTenant()
+		k.recordSeed()
 		if t.tenant != nil {
 			k.lastTenant = pinningTenant{t.tenant, t.tenant.GetRoute().Epoch}
 		} else if k.isPinned || t.effects.Has(pinningEffects) {
@@ -126,7 +129,7 @@ func (k *stateKeeper) setPinned(isPinned bool) {
 		pinnedSessions.Inc()
 	} else if !isPinned && k.isPinned {
 		pinnedSessions.Dec()
-		k.pinningTenants = nil
+		k.pinningTenants, k.remoteTenant = nil, nil
 	}
 	k.isPinned = isPinned
 }

@@ -71,6 +71,11 @@ func (e *exchange) endTransaction() {
 	if e.transaction.isPendingTenantVoid {
 		tenant = e.transaction.previousTenant
 	}
+	if !e.isOnOtherCell(tenant) {
+		e.remoteTenant = nil
+	} else if tenant != e.transaction.tenant {
+		e.remoteTenant = tenant
+	}
 	timing := e.router.classes.finishTiming(e.transaction.timing)
 	e.transaction = newTransaction(tenant)
 	e.transaction.timing = timing

@@ -72,14 +72,19 @@ func (tr *translator) translateSync() error {
 		}
 	}
 	if tr.backend != nil && !tr.isSynchronized {
-		if tr.guard.needsImplicitCommitGuard() {
-			tr.guard.sendGuardStatement(guardForm{sql: notificationGuardSQL}, 0, originCommitGuard)
-		}
-		tr.sendSync()
+		tr.sendCommittingSync()
 	}
 	err := tr.receiveResponses()
 	tr.transaction.isSkipping, tr.round.isComplete = false, true
 	return err
+}
+
+// sendCommittingSync queues the Sync that ends a request, after the guard of an implicit transaction's commit.
+func (tr *translator) sendCommittingSync() {
+	if tr.guard.needsImplicitCommitGuard() {
+		tr.guard.sendGuardStatement(guardForm{sql: notificationGuardSQL}, 0, originCommitGuard)
+	}
+	tr.sendSync()
 }
 
 // admitStatement attaches a backend for one statement, and sends the guard if the statement needs it.
@@ -120,6 +125,9 @@ func (tr *translator) checkStatement(info *sqlscan.Statement) error {
 	switch {
 	case tr.attacher.isRestricted() && (mayPin || info.Kind == sqlscan.KindLock || info.Kind.AccessesData() && info.Kind != sqlscan.KindSelect):
 		return tr.failStatement(newNoTenantError())
+	case tr.transaction.tenant == tr.remoteTenant && tr.isOnOtherCell(tr.remoteTenant) && (info.Kind.AccessesData() || info.Kind == sqlscan.KindLock):
+		failure := newError(pgerrcode.ObjectNotInPrerequisiteState, "the session has returned to tenant %q, which is on another cell than its state", tr.remoteTenant.Key)
+		return tr.failStatement(addHint(failure, "Release that state first, or run DISCARD ALL."))
 	case mayPin && tr.standby != nil:
 		return tr.failStatement(newError(pgerrcode.ReadOnlySQLTransaction, "cannot create session state in a transaction that runs on a standby"))
 	}

@@ -48,6 +48,7 @@ var (
 		UNION ALL SELECT '', '` + compiledFunctionMarker + `', proname::text, false FROM routines JOIN pg_language ON pg_language.oid = prolang
 			WHERE lanname IN ('c', 'internal') AND proparallel <> 's' AND provolatile <> 'i' AND EXISTS (SELECT FROM cached_sequences)
 		UNION ALL SELECT '', '` + cachedSequenceMarker + `', '', false WHERE EXISTS (SELECT FROM cached_sequences)
+		UNION ALL SELECT '', '` + writeRuleMarker + `', '', false WHERE EXISTS (SELECT FROM rules WHERE ev_type <> '1')
 		UNION ALL SELECT '', '', name, false FROM pg_settings
 			WHERE (context = 'user' OR name = 'session_replication_role') AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')`
 )
@@ -114,6 +115,9 @@ func (c *StateCatalog) GetImplicitEffects(mayWrite bool) CallEffects {
 
 // HasFunction reports whether the cell has a function of that name, in another language than C.
 func (c *StateCatalog) HasFunction(name string) bool { return c.code.Load().functionNames[name] }
+
+// HasWriteRule reports whether the application has a rule on INSERT, UPDATE or DELETE.
+func (c *StateCatalog) HasWriteRule() bool { return c.code.Load().hasWriteRule }
 
 // Invalidate makes the next Refresh read the catalog.
 func (c *StateCatalog) Invalidate() {

@@ -13,6 +13,8 @@ import (
 const (
 	// cachedSequenceMarker reports a sequence with a CACHE above 1.
 	cachedSequenceMarker = "cached sequence"
+	// writeRuleMarker reports a rule that is not a view's.
+	writeRuleMarker = "write rule"
 	// implicitCallMarker names a function that a trigger, view or other object calls. Its last column is true if only a write does so.
 	implicitCallMarker = "implicit call"
 	// compiledFunctionMarker names a function in C that can read sequence state. One that is PARALLEL SAFE or IMMUTABLE must not.
@@ -40,13 +42,17 @@ type codeSummary struct {
 	hasDateConstant bool
 	// readsSequenceState means that some code names currval or lastval, or can call them for a statement that does not name that code.
 	hasCachedSequence, readsSequenceState bool
+	hasWriteRule                          bool
 }
 
 // serverLocalFlags are the effects that reach only the sessions of one server.
 const serverLocalFlags = sqlscan.FlagNotifies | sqlscan.FlagTakesAdvisoryLock | sqlscan.FlagTakesSessionLock
 
+const randomFlags = sqlscan.FlagSeedsRandom | sqlscan.FlagReadsRandom
+
 var unknownCode = &codeSummary{
-	risks: allRisks, plansHoldSettings: true, readEffects: CallEffects{Flags: serverLocalFlags}, writeEffects: CallEffects{Flags: serverLocalFlags},
+	risks: allRisks, plansHoldSettings: true, hasWriteRule: true,
+	readEffects: CallEffects{Flags: serverLocalFlags}, writeEffects: CallEffects{Flags: serverLocalFlags},
 }
 
 // CallEffects are what a function can do, by itself or through others, that no check of a hand-over finds.
@@ -59,13 +65,13 @@ type CallEffects struct {
 	ChangesProcess bool
 	// ReadsSequenceState includes SQL that the function does not show.
 	ReadsSequenceState bool
-	// Flags is a subset of serverLocalFlags, FlagMayUnpin, FlagHidesSettingName, FlagComputesSettingName and FlagWritesUnfenced.
+	// Flags is a subset of serverLocalFlags, randomFlags, FlagMayUnpin, FlagHidesSettingName, FlagComputesSettingName and FlagWritesUnfenced.
 	Flags sqlscan.Flags
 }
 
 func newCallEffects(code string, scanned sqlscan.Statement) CallEffects {
 	effects := CallEffects{
-		Flags:         scanned.Flags & (serverLocalFlags | sqlscan.FlagWritesUnfenced | sqlscan.FlagMayUnpin | sqlscan.FlagComputesSettingName),
+		Flags:         scanned.Flags & (serverLocalFlags | sqlscan.FlagWritesUnfenced | sqlscan.FlagMayUnpin | sqlscan.FlagComputesSettingName | randomFlags),
 		ResetSettings: scanned.ResetSettings, ChangesProcess: scanned.Flags.Has(sqlscan.FlagChangesProcess),
 		ReadsSequenceState: scanned.Flags.Has(sqlscan.FlagReadsSequenceState),
 		AssignsTenant:      slices.ContainsFunc(scanned.SetConfigCalls, func(call sqlscan.SetConfigCall) bool { return call.Name.Text == sqlscan.TenantSetting }),
@@ -140,6 +146,8 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 		switch language {
 		case cachedSequenceMarker:
 			summary.hasCachedSequence = true
+		case writeRuleMarker:
+			summary.hasWriteRule = true
 		case implicitCallMarker:
 			implicitCalls[text] = implicitCalls[text] || row[3] != "t"
 		case compiledFunctionMarker:
@@ -185,7 +193,8 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 func (s *codeSummary) addImplicitEffects(effects CallEffects, isCalledByRead bool) {
 	s.readsSequenceState = s.readsSequenceState || effects.ReadsSequenceState
 	// A default or a trigger calls nextval for a write, which the fence sees.
-	effects = CallEffects{Flags: effects.Flags &^ sqlscan.FlagWritesUnfenced, ResetSettings: effects.ResetSettings}
+	// One default with random() must not make every statement depend on the seed.
+	effects = CallEffects{Flags: effects.Flags &^ (sqlscan.FlagWritesUnfenced | randomFlags), ResetSettings: effects.ResetSettings}
 	s.writeEffects = s.writeEffects.Merge(effects)
 	if isCalledByRead {
 		s.readEffects = s.readEffects.Merge(effects)

@@ -79,7 +79,7 @@ func (s *Statement) scanCodeAssignment(first token, arguments lexer) {
 		s.SetConfigCalls = append(s.SetConfigCalls, SetConfigCall{Name: Operand{Text: TenantSetting}, Value: Operand{IsComputed: true}})
 		return
 	}
-	s.Flags |= assignment.Flags & (FlagLocal | FlagChangesSettings | FlagChangesProcess)
+	s.Flags |= assignment.Flags & (FlagLocal | FlagChangesSettings | FlagChangesProcess | FlagSeedsRandom)
 	s.CustomSettings = append(s.CustomSettings, assignment.CustomSettings...)
 	if assignment.Argument != "" && !assignment.Flags.Has(FlagLocal) {
 		s.ResetSettings = append(s.ResetSettings, assignment.Argument)
@@ -175,6 +175,9 @@ func ListObjectNames(sql string, hasBackslashEscapes bool) (relations, functions
 	}
 	return relations, functions
 }
+
+// IsFetch reports whether one statement is FETCH, whose rows have the format of their cursor only in the simple protocol.
+func IsFetch(sql string) bool { return (&lexer{sql: sql}).readToken().isWord("fetch") }
 
 // ListCalledFunctions returns the names of the functions that one statement calls when it runs.
 func ListCalledFunctions(sql string, hasBackslashEscapes bool) (functions []string) {

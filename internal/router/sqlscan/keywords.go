@@ -131,7 +131,13 @@ func (s *Statement) scanSessionEffect(name []byte, previous token, tokens *lexer
 		if previous.isAnyWord("update", "only") || previous.isSymbol('.') {
 			s.Flags |= FlagChangesSettings
 		}
-	case "setseed", "dblink_connect", "dblink_connect_u", "pg_backend_pid": // A process ID that a client knows must not pass to another.
+	case "setseed":
+		s.Flags |= FlagChangesProcess | FlagSeedsRandom
+	case "random", "random_normal":
+		if tokens.peekToken().isSymbol('(') {
+			s.Flags |= FlagReadsRandom
+		}
+	case "dblink_connect", "dblink_connect_u", "pg_backend_pid": // A process ID that a client knows must not pass to another.
 		s.Flags |= FlagChangesProcess
 	case "set_limit":
 		s.Flags |= FlagChangesSettings

@@ -172,7 +172,7 @@ func (s *Statement) classifySet(tokens *lexer) {
 func (s *Statement) addSetting(name string) {
 	s.Flags |= FlagChangesSettings
 	if name == "seed" {
-		s.Flags |= FlagChangesProcess
+		s.Flags |= FlagChangesProcess | FlagSeedsRandom
 	}
 	if strings.Contains(name, ".") {
 		s.CustomSettings = append(s.CustomSettings, name)

@@ -103,6 +103,9 @@ const (
 	FlagComputesSettingName
 	// FlagTakesSessionLock marks a call that can take an advisory lock which outlasts its transaction.
 	FlagTakesSessionLock
+	// FlagSeedsRandom marks setseed and SET seed, and FlagReadsRandom a call whose result depends on them.
+	FlagSeedsRandom
+	FlagReadsRandom
 )
 
 // Has reports whether any of the flags in mask is set.

@@ -1,0 +1,65 @@
+package router_test
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+)
+
+func TestPinnedSessionSurvivesItsReturnToATenantOfAnotherCell(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connectClient("app@3")
+	f.executeSQL(conn, "BEGIN", "SET LOCAL cellshift.tenant = '1'", "LISTEN jobs", "COMMIT")
+	f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, f.trySQL(conn, "SELECT FROM item"))
+	f.executeSQL(conn, "BEGIN", "SET LOCAL cellshift.tenant = '1'", incrementSQL, "COMMIT", "UNLISTEN *")
+	f.requireCell(1, conn)
+}
+
+func TestLockThatAFunctionHasReleasedDoesNotPin(t *testing.T) {
+	f := newFixture(t)
+	pgtest.Exec(t, f.cells[0].AppDSN, `CREATE FUNCTION take_lock() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_lock(1)';
+		CREATE FUNCTION release_lock() RETURNS boolean LANGUAGE sql AS 'SELECT pg_advisory_unlock(1)'`)
+	conn := f.connectClient("app@1")
+	f.executeSQL(conn, "SELECT take_lock()", "SELECT release_lock()")
+	f.moveTenant()
+	f.requireCell(1, conn)
+}
+
+func TestMoveDoesNotCancelAPinnedSessionsWaitForAStandby(t *testing.T) {
+	f, _ := newServerFixture(t, pgtest.Options{})
+	conn := f.connectClient("app@1")
+	f.executeSQL(conn, "SELECT pg_advisory_lock(1)", "SET cellshift.tenant = '2'")
+	f.beginMove()
+	f.sealTenant(f.freezeTenant())
+	f.executeSQL(f.admins[0], "ALTER SYSTEM SET synchronous_standby_names = 'absent'", "SELECT pg_reload_conf()")
+	defer f.executeSQL(f.admins[0], "ALTER SYSTEM RESET synchronous_standby_names", "SELECT pg_reload_conf()")
+	// The checkpointer enables the wait, some time after the reload.
+	var committed <-chan error
+	commitCount := -1
+	for isWaiting := false; !isWaiting; commitCount++ {
+		committed = f.startSQL(conn, "UPDATE item SET n = n + 1 WHERE org_id = '2'")
+		for len(committed) == 0 && !isWaiting {
+			isWaiting = f.queryText(f.admins[0], "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == "1"
+		}
+	}
+	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-2", Epoch: 2})
+	f.requireCode(pgerrcode.TransactionResolutionUnknown, <-committed)
+	require.Equal(t, strconv.Itoa(commitCount), f.queryText(f.admins[0], "SELECT n FROM item WHERE org_id = '2'"))
+}
+
+func TestLostSeedFailsOneCallOfRandom(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
+	f.executeSQL(conn, "SELECT setseed(0.5)", "SELECT random()")
+	f.executeSQL(other, "SELECT 1")
+	f.executeSQL(conn, "SELECT 1 AS random")
+	f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, f.trySQL(conn, "SELECT random()"))
+	f.executeSQL(conn, "SELECT random()", "BEGIN", "SELECT setseed(0.5)", "SELECT random()", "COMMIT")
+	f.executeSQL(other, "SELECT 1")
+	f.executeSQL(conn, "SELECT random()")
+}
