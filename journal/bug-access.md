@@ -14,3 +14,5 @@
 
 **Cost,** not measured. While clients log in, each router opens one more connection per role and cell every 5 s, and a client waits for it, for at most 2 s.
 `CONNECTION LIMIT 0` is not recognized: its SQLSTATE is that of a full server, whose open backends must keep serving.
+
+**A gap of the first fix.** Only the login's cell was checked, so a session without a tenant reached a cell that refused its role (`operator/router-admits-role-disabled-on-one-cell`). A session's change of cell is checked too.

@@ -15,3 +15,5 @@
 **Cost.** With an undeclared column, shares are those of an `integer`, and IDs keep increasing across moves only for a quarter of that range. Each insert of a remapped tenant queries the mapping.
 
 **Not fixed.** A read with an old ID still returns the resident's row. A new table whose `parent` rule has no foreign key starts at the same ID on each cell until it has a share.
+
+**A fault of this fix.** Shortly below 2^31, an unrelated `external_id` made a `bigint` sequence count as exhausted, and it got no share (`operator/unrelated-integer-column-denies-bigint-share`). The guessed limit now ends at 15/16 of its range.

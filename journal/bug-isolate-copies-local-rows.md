@@ -12,3 +12,7 @@
 **Rejected.** Comparing keys alone keeps a job whose ID both cells have issued. Copying no `local` row loses the seeds.
 
 **Cost.** The source's `local` tables are read once. A seed that differs between the cells, as by a timestamp, is absent from the new one.
+
+**That first fix was a guess, and the independent check of recovery broke it four ways** (`operator/isolate-*`). It emptied the history of a migration tool that was not on the list, whose next run multiplied
+prices by 100. It dropped seeds with their own timestamps, and the `reference` rows below them. Its DELETE reached a foreign partition, and so emptied the target's remote archive. `to_jsonb` failed on `\u0000`.
+Rows that differ now refuse the move until `on_isolate` decides, only stored partitions are touched, and the digest is of the row's text. The cost is one edit of the tenancy file.

@@ -51,7 +51,7 @@ var plainDefaultPattern = regexp.MustCompile(`^(nextval\('([^']|'')*'::regclass\
 // reference, local or unclassified tables are left out: a migration that inserts a reference
 // row must get the same ID on every cell. So are the standalone ones that are not declared as keys.
 func listSequences(ctx context.Context, q pg.Querier, schema *tenancy.Schema) ([]*sequence, error) {
-	graph := buildReferenceGraph(schema)
+	graph, guessedGraph := buildReferenceGraph(schema, false), buildReferenceGraph(schema, true)
 	var (
 		sequences                                       []*sequence
 		name, columnName, expression                    string
@@ -74,7 +74,7 @@ func listSequences(ctx context.Context, q pg.Querier, schema *tenancy.Schema) ([
 			key := sequenceKey{name, increment < 0}
 			limit := max(key.toOrdinal(minValue), key.toOrdinal(maxValue))
 			sequences = append(sequences, &sequence{sequenceKey: key, step: ordinal(max(increment, -increment)),
-				cacheSize: cacheSize, start: key.toOrdinal(start), limit: limit, inferredLimit: limit})
+				cacheSize: cacheSize, start: key.toOrdinal(start), limit: limit, inferredLimit: limit, guessedLimit: limit})
 		}
 		state := sequences[len(sequences)-1]
 		if table == nil {
@@ -93,6 +93,7 @@ func listSequences(ctx context.Context, q pg.Querier, schema *tenancy.Schema) ([
 		}
 		state.limit = min(state.limit, state.getBound(typeLimit))
 		state.inferredLimit = min(state.inferredLimit, state.getBound(graph.getReferenceLimit(columnReference{table, columnName}, map[columnReference]bool{})))
+		state.guessedLimit = min(state.guessedLimit, state.getBound(guessedGraph.getReferenceLimit(columnReference{table, columnName}, map[columnReference]bool{})))
 		if isCheapToProbe {
 			state.probes = append(state.probes, probe{table.GetRelation(), column.Quote()})
 		}

@@ -32,6 +32,8 @@ const (
 	maxShareDivisor       = 8
 	// A sequence with less than 1/exhaustionDivisor of its range left is exhausted.
 	exhaustionDivisor = 64
+	// A guessed limit applies while more than 1/guessedLimitDivisor of its range is left.
+	guessedLimitDivisor = 16
 	// A share is replaced when less than 1/reserveDivisor of it is left.
 	reserveDivisor = 4
 	minStepCount   = 8
@@ -205,12 +207,16 @@ func (e *ledgerEntry) isInLatestGrant(state *sequence) bool {
 	return e.GrantFirst != 0 && state.position >= e.GrantFirst && state.position-e.GrantFirst <= 2*state.step
 }
 
-// getLimit ignores an inferred limit that existing IDs already contradict.
+// getLimit ignores an inferred limit that existing IDs already contradict, and a guessed one before it would deny a share.
 func (e *ledgerEntry) getLimit(state *sequence) ordinal {
-	if max(e.High, state.position) <= state.inferredLimit {
-		return min(state.limit, state.inferredLimit)
+	limit, highest := state.limit, max(e.High, state.position)
+	if highest <= state.inferredLimit {
+		limit = min(limit, state.inferredLimit)
 	}
-	return state.limit
+	if getDistance(highest, state.guessedLimit) > getDistance(state.start, state.guessedLimit)/guessedLimitDivisor {
+		limit = min(limit, state.guessedLimit)
+	}
+	return limit
 }
 
 func (e *ledgerEntry) getRemaining(state *sequence) ordinal {

@@ -28,7 +28,8 @@ type referencingColumn struct {
 // referenceGraph maps a column to the columns that hold copies of its values.
 type referenceGraph map[columnReference][]referencingColumn
 
-func buildReferenceGraph(schema *tenancy.Schema) referenceGraph {
+// buildReferenceGraph with includesUnnamed takes an undeclared integer column such as subject_id for a reference to every table.
+func buildReferenceGraph(schema *tenancy.Schema, includesUnnamed bool) referenceGraph {
 	graph := referenceGraph{}
 	addReference := func(table *tenancy.Table, column tenancy.Column, parent *tenancy.Table, parentColumn tenancy.Column) {
 		key := columnReference{parent, parentColumn.Name}
@@ -52,8 +53,7 @@ func buildReferenceGraph(schema *tenancy.Schema) referenceGraph {
 	// A wrong guess only makes the shares smaller, whereas a missed int4 reference would make inserts fail.
 	for _, undeclared := range schema.ListUndeclaredColumns() {
 		candidates := undeclared.Candidates
-		if len(candidates) == 0 && undeclared.Column.GetBaseType() == "integer" && !slices.Equal(undeclared.Table.Key, []tenancy.Column{undeclared.Column}) {
-			// A name such as subject_id says nothing about the table.
+		if includesUnnamed && len(candidates) == 0 && undeclared.Column.GetBaseType() == "integer" && !slices.Equal(undeclared.Table.Key, []tenancy.Column{undeclared.Column}) {
 			candidates = schema.Tables
 		}
 		for _, parent := range candidates {

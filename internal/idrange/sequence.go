@@ -64,6 +64,8 @@ type sequence struct {
 	limit ordinal
 	// inferredLimit is the last value that other columns, which hold copies of the IDs, can hold.
 	inferredLimit ordinal
+	// guessedLimit is inferredLimit if the columns that name no table hold such copies too.
+	guessedLimit ordinal
 	// probes are the columns whose highest value is cheap to read.
 	probes []probe
 

@@ -15,6 +15,7 @@ import (
 type Source struct {
 	DSN    domain.DSN
 	Schema *tenancy.Schema
+	Config *tenancy.Config
 }
 
 // copyBuiltInRows copies the rows of owned tables that belong to no tenant. They come from the source, where none has a key of the tenant.

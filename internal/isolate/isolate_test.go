@@ -60,7 +60,7 @@ func TestCreateDatabase(t *testing.T) {
 	roleDSN, err := cellrole.Install(t.Context(), conn, database.AdminDSN, "")
 	require.NoError(t, err)
 	access := Access{AdminDSN: database.AdminDSN, RoleDSN: roleDSN}
-	source := Source{DSN: roleDSN, Schema: schema}
+	source := Source{DSN: roleDSN, Schema: schema, Config: &tenancy.Config{}}
 
 	const tenant = "Jiva's Systems"
 	name := getDatabaseName(database.Name, tenant)

@@ -2,7 +2,9 @@ package isolate
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -10,8 +12,15 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// rowDigestSQL identifies the content of the row called cellshift_row, in any order of its columns.
-const rowDigestSQL = "sha256(convert_to(to_jsonb(cellshift_row.*)::text, getdatabaseencoding()))::text"
+// ErrUndeclaredRows means that a local table needs on_isolate in the tenancy file.
+var ErrUndeclaredRows = errors.New("local tables of the target have rows that the source lacks")
+
+// rowDigestSQL identifies the content of the row called cellshift_row.
+const rowDigestSQL = "sha256(convert_to(ROW(cellshift_row.*)::text, getdatabaseencoding()))::text"
+
+// storedRowsSQL lists a FROM item for the table $1, or for each of its partitions. The rows of a foreign one belong to another server.
+const storedRowsSQL = `SELECT format('ONLY %s AS cellshift_row', oid::regclass) FROM pg_class
+	WHERE relkind = 'r' AND (oid = to_regclass($1) OR oid IN (SELECT relid FROM pg_partition_tree(to_regclass($1))))`
 
 // orphanDeletionsSQL returns, for each validated foreign key, the statement that deletes the rows that violate it.
 const orphanDeletionsSQL = `
@@ -27,23 +36,31 @@ JOIN pg_attribute parent_column ON (parent_column.attrelid, parent_column.attnum
 JOIN pg_operator ON pg_operator.oid = pair.operator
 WHERE contype = 'f' AND convalidated AND conparentid = 0 GROUP BY k.oid, child.relkind, parent.relkind`
 
-// deleteRowsOfOtherCell leaves in each local table the rows that the source has too, such as seeds. The others, such as a
-// resident's pending job, are those of the target's database alone. A history of migrations describes the copied schema, and stays whole.
+// deleteRowsOfOtherCell applies on_isolate. Nothing else tells a resident's pending job, which must not be duplicated, from a seed or a history with each cell's own times.
 func deleteRowsOfOtherCell(ctx context.Context, source Source, to domain.DSN) error {
 	return useCopySessions(ctx, source.DSN, to, func(reader, writer *pgx.Conn) error {
 		if _, err := writer.Exec(ctx, "CREATE TEMPORARY TABLE cellshift_source_row (digest text)"); err != nil {
 			return err
 		}
+		var undeclared []string
 		for _, table := range source.Schema.Tables {
-			if table.Kind != tenancy.KindLocal || tenancy.IsMigrationHistory(table.Name.Name) {
+			rule := source.Config.GetIsolationRule(table.Name)
+			if table.Kind != tenancy.KindLocal || rule == tenancy.IsolationCopy {
 				continue
 			}
-			if err := deleteRowsAbsentFromSource(ctx, reader, writer, table); err != nil {
+			rowCount, err := deleteRowsAbsentFromSource(ctx, reader, writer, table)
+			if err != nil {
 				return fmt.Errorf("compare the rows of %s with the source's: %w", table.Name, err)
 			}
+			if rowCount > 0 && rule != tenancy.IsolationOmit {
+				undeclared = append(undeclared, table.Name.String())
+			}
 		}
-		rows, _ := writer.Query(ctx, orphanDeletionsSQL)
-		deletions, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		if len(undeclared) > 0 {
+			return fmt.Errorf("%w: %s. In the tenancy file, give each `{kind: local, on_isolate: omit}` if those rows must not exist twice, as pending jobs, "+
+				"or `{kind: local, on_isolate: copy}` if the new cell needs them, as a history of migrations", ErrUndeclaredRows, strings.Join(undeclared, ", "))
+		}
+		deletions, err := queryTexts(ctx, writer, orphanDeletionsSQL)
 		if err != nil {
 			return fmt.Errorf("list foreign keys: %w", err)
 		}
@@ -51,16 +68,30 @@ func deleteRowsOfOtherCell(ctx context.Context, source Source, to domain.DSN) er
 	})
 }
 
-func deleteRowsAbsentFromSource(ctx context.Context, reader, writer *pgx.Conn, table *tenancy.Table) error {
-	var exists bool
-	if err := writer.QueryRow(ctx, "SELECT to_regclass($1) IS NOT NULL", table.Name.Quote()).Scan(&exists); err != nil || !exists {
-		return err
+func deleteRowsAbsentFromSource(ctx context.Context, reader, writer *pgx.Conn, table *tenancy.Table) (rowCount int64, err error) {
+	sourceItems, sourceErr := queryTexts(ctx, reader, storedRowsSQL, table.Name.Quote())
+	copiedItems, copiedErr := queryTexts(ctx, writer, storedRowsSQL, table.Name.Quote())
+	_, err = writer.Exec(ctx, "TRUNCATE pg_temp.cellshift_source_row")
+	if err := errors.Join(sourceErr, copiedErr, err); err != nil {
+		return 0, err
 	}
-	rowsSQL := table.GetRelation() + " AS cellshift_row"
-	digests := rowSelection{"pg_temp.cellshift_source_row", "digest", "(SELECT " + rowDigestSQL + " FROM " + rowsSQL + ") AS digests(digest)"}
-	if err := digests.copyRows(ctx, reader, writer); err != nil {
-		return err
+	for _, item := range sourceItems {
+		digests := rowSelection{"pg_temp.cellshift_source_row", "digest", "(SELECT " + rowDigestSQL + " FROM " + item + ") AS digests(digest)"}
+		if err := digests.copyRows(ctx, reader, writer); err != nil {
+			return 0, err
+		}
 	}
-	_, err := writer.Exec(ctx, "DELETE FROM "+rowsSQL+" WHERE NOT EXISTS (SELECT FROM pg_temp.cellshift_source_row WHERE digest = "+rowDigestSQL+"); TRUNCATE pg_temp.cellshift_source_row")
-	return err
+	for _, item := range copiedItems {
+		tag, err := writer.Exec(ctx, "DELETE FROM "+item+" WHERE NOT EXISTS (SELECT FROM pg_temp.cellshift_source_row WHERE digest = "+rowDigestSQL+")")
+		if err != nil {
+			return 0, err
+		}
+		rowCount += tag.RowsAffected()
+	}
+	return rowCount, nil
+}
+
+func queryTexts(ctx context.Context, conn *pgx.Conn, sql string, arguments ...any) ([]string, error) {
+	rows, _ := conn.Query(ctx, sql, arguments...) // CollectRows reports the error.
+	return pgx.CollectRows(rows, pgx.RowTo[string])
 }

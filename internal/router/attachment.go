@@ -99,6 +99,12 @@ func (a *attacher) tryAttach(info *sqlscan.Statement) error {
 	if err != nil {
 		return err
 	}
+	// The session's login can have been checked on another cell. A request that follows its tenant has no time for that.
+	if group != a.group && !a.wait.hasWaited() {
+		if refusal := group.CheckClientLogin(); refusal != nil {
+			return a.failLogin(group, refusal)
+		}
+	}
 	standby := a.selectStandby(group, info)
 	server := standby
 	if server == nil {

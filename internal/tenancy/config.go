@@ -38,6 +38,7 @@ type tableRule struct {
 	remap        bool
 	hidesUnowned bool
 	sharing      Sharing
+	isolation    IsolationRule
 	alternatives []alternativeRule
 }
 

@@ -146,9 +146,11 @@ func (parser *parser) parseTableEntry(entry mappingEntry) {
 		return
 	}
 	subject := "the rule of " + name.String()
-	values := parser.parseFields(entry.value, subject, "column", "parent", "any_of", "when", "remap", "hide_unowned", "kind", "immutable", "synchronized")
+	values := parser.parseFields(entry.value, subject, "column", "parent", "any_of", "when", "remap", "hide_unowned", "kind", "immutable", "synchronized", "on_isolate")
 	switch {
 	case values == nil:
+	case values["on_isolate"] != nil && (values["kind"] == nil || values["kind"].Value != KindLocal.String()):
+		parser.addError(entry.value.Line, "%s has on_isolate without `kind: local`", subject)
 	case values["kind"] != nil:
 		parser.parseKindRule(values, subject, rule)
 	case values["immutable"] != nil || values["synchronized"] != nil:
@@ -172,6 +174,11 @@ func (parser *parser) parseKindRule(values fields, subject string, rule *tableRu
 	kindNode := values["kind"]
 	kind, isValid := parseKind(kindNode.Value)
 	rule.kind, rule.remap = kind, parser.parseBoolean(values, "remap")
+	if node := values["on_isolate"]; node != nil {
+		if rule.isolation = IsolationRule(node.Value); rule.isolation != IsolationCopy && rule.isolation != IsolationOmit {
+			parser.addError(node.Line, "invalid on_isolate %q in %s: expected copy or omit", node.Value, subject)
+		}
+	}
 	isImmutable, isSynchronized := parser.parseBoolean(values, "immutable"), parser.parseBoolean(values, "synchronized")
 	switch {
 	case !isValid:
