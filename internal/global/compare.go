@@ -137,7 +137,13 @@ func (batch *batch) compareTable(ctx context.Context, table *table) (merged []ro
 	case len(found.deleted) > 0:
 		return nil, newConflictError(found.deleted, "cell %s has rows with keys that the home has deleted; insert them on the home, or delete them on that cell", batch.Replica.Name)
 	}
-	return found.merged, errors.Join(batch.replaceMigratedRows(ctx, table, found.replaced), batch.discardSurplusRows(ctx, table, found.surplus))
+	if err := batch.replaceMigratedRows(ctx, table, found.replaced); err != nil {
+		return nil, err
+	}
+	if table.isJoining() && table.replica.IsCreated {
+		return batch.resolveCreatedRows(ctx, table, found.surplus)
+	}
+	return found.merged, batch.discardSurplusRows(ctx, table, found.surplus)
 }
 
 // classifyRow returns the list of found for a row of the replica that differs from the home's, or nil if it is an outdated copy.

@@ -2,7 +2,9 @@ package global
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -32,14 +34,9 @@ func (batch *batch) replaceMigratedRows(ctx context.Context, table *table, keys 
 }
 
 // discardSurplusRows marks keys, which only the replica has, as changed, unless the open migration can still need their rows.
-// In a table that a migration has created, it fails for a row without a counterpart on the home.
 func (batch *batch) discardSurplusRows(ctx context.Context, table *table, keys []rowKey) error {
 	if len(keys) == 0 {
 		return nil
-	}
-	if table.isJoining() {
-		table.markChanged(keys)
-		return batch.requireCounterparts(ctx, table, keys)
 	}
 	// The modification remains, and starts another comparison after the migration.
 	var isPostponed bool
@@ -54,10 +51,28 @@ func (batch *batch) discardSurplusRows(ctx context.Context, table *table, keys [
 	return nil
 }
 
-func (batch *batch) requireCounterparts(ctx context.Context, table *table, keys []rowKey) error {
-	view := table.withColumns(func(candidate column) bool { return !candidate.IsVolatile })
-	if len(view.columns) == 0 {
-		return nil
+// resolveCreatedRows takes the keys that only the replica has in a table that a migration has created. It marks those with a counterpart
+// on the home as changed. It returns the others for the home, if a unique index shows that they are no duplicates, and otherwise fails.
+func (batch *batch) resolveCreatedRows(ctx context.Context, table *table, keys []rowKey) (merged []rowKey, err error) {
+	table.markChanged(keys)
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key rowKey) bool { return strings.Contains(table.operations[key], "D") })
+	stable := table.withColumns(func(candidate column) bool { return !candidate.IsVolatile })
+	if keys, err = batch.listUnmatchedKeys(ctx, stable, keys); err != nil {
+		return nil, err
+	}
+	if merged, err = batch.listUnmatchedKeys(ctx, stable.withColumns(func(candidate column) bool { return candidate.IsUnique }), keys); err != nil {
+		return nil, err
+	}
+	if len(merged) < len(keys) {
+		return nil, newConflictError(keys, "a migration has inserted rows on cell %s that have no counterpart on the home; insert them on the home, or delete them on that cell", batch.Replica.Name)
+	}
+	return merged, nil
+}
+
+// listUnmatchedKeys returns, sorted, those of keys for whose row the home has no equal one in the columns of view. Each of the home's rows matches once.
+func (batch *batch) listUnmatchedKeys(ctx context.Context, view *table, keys []rowKey) ([]rowKey, error) {
+	if len(view.columns) == 0 || len(keys) == 0 {
+		return nil, nil
 	}
 	keysByDigest := map[string][]rowKey{}
 	var keyDigest, rowDigest string
@@ -67,26 +82,16 @@ func (batch *batch) requireCounterparts(ctx context.Context, table *table, keys 
 		keysByDigest[rowDigest] = append(keysByDigest[rowDigest], key)
 		return nil
 	}); err != nil {
-		return err
+		return nil, err
 	}
 	rows, _ = batch.home.Query(ctx, view.formatSQL(view.home, digestsSQL+"@relation@ cellshift_row"), pgx.QueryExecModeExec) // ForEachRow reports the error.
-	if _, err := pgx.ForEachRow(rows, []any{&keyDigest, &key, &rowDigest}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&keyDigest, &key, &rowDigest}, func() error {
 		if unmatched := keysByDigest[rowDigest]; len(unmatched) > 0 {
 			keysByDigest[rowDigest] = unmatched[1:]
 		}
 		return nil
-	}); err != nil {
-		return err
-	}
-	var unmatched []rowKey
-	for _, group := range keysByDigest {
-		unmatched = append(unmatched, group...)
-	}
-	if len(unmatched) == 0 {
-		return nil
-	}
-	slices.Sort(unmatched)
-	return newConflictError(unmatched, "a migration has inserted rows on cell %s that have no counterpart on the home; insert them on the home, or delete them on that cell", batch.Replica.Name)
+	})
+	return slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(keysByDigest))...))), err
 }
 
 func (table *table) markChanged(keys []rowKey) {
