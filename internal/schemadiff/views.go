@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -145,6 +147,31 @@ func listMaterializedViews(ctx context.Context, cell Cell) (views []Materialized
 	return views, nil
 }
 
+// maxBlockingDuration bounds a refresh that blocks the view's readers, on a cell that owns tenants.
+const maxBlockingDuration = 2 * time.Second
+
+// ErrBlockingRefresh means that a refresh was cancelled after maxBlockingDuration.
+var ErrBlockingRefresh = fmt.Errorf("it would block the readers of the cell's tenants for more than %s, unless the view gets a unique index", maxBlockingDuration)
+
+func (view MaterializedView) getTimeoutSQL(ctx context.Context, conn *pgx.Conn) (string, error) {
+	if !view.IsPopulated || view.IsConcurrent() {
+		return "", nil
+	}
+	var hasResidents bool
+	if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM cellshift.ownership WHERE state IN ('active', 'exporting'))").Scan(&hasResidents); err != nil || !hasResidents {
+		return "", err
+	}
+	return fmt.Sprintf("SET LOCAL statement_timeout = %d; ", maxBlockingDuration.Milliseconds()), nil
+}
+
+// ListDerivedViews returns the cell's views that can hold a tenant's rows and that a mover may refresh, in the order for that.
+func ListDerivedViews(ctx context.Context, cell Cell) ([]MaterializedView, error) {
+	views, err := listMaterializedViews(ctx, cell)
+	return slices.DeleteFunc(views, func(view MaterializedView) bool {
+		return !view.IsPopulated || !view.ReadsTenantRows || view.HasRowSecurity || IsAllowed(cell.Schema.AllowedDifferences, view.GetContentName())
+	}), err
+}
+
 // Refresh runs with the settings of the view's owner, on which the result can depend. It fails with
 // SQLSTATE 55P03 instead of making other readers queue behind its lock request. It returns the view's new version.
 func (view MaterializedView) Refresh(ctx context.Context, pool *pg.Pool, tenant domain.TenantKey) (version Version, err error) {
@@ -153,10 +180,17 @@ func (view MaterializedView) Refresh(ctx context.Context, pool *pg.Pool, tenant 
 		if err != nil {
 			return err
 		}
+		timeoutSQL, err := view.getTimeoutSQL(ctx, conn)
+		if err != nil {
+			return err
+		}
 		// The server itself runs the view's query as its owner. One query string is one transaction. The tenant's name exempts its rows from hide_unowned.
-		results, err := conn.PgConn().Exec(ctx, "SET LOCAL cellshift.checked_tenant = "+pg.QuoteLiteral(tenant)+"; SET LOCAL lock_timeout = '50ms'; SET LOCAL row_security = on; "+contexts[view.OID].GetEnterSQL()+
+		results, err := conn.PgConn().Exec(ctx, timeoutSQL+"SET LOCAL cellshift.checked_tenant = "+pg.QuoteLiteral(tenant)+"; SET LOCAL lock_timeout = '50ms'; SET LOCAL row_security = on; "+contexts[view.OID].GetEnterSQL()+
 			pg.GetOwnerCommandSQL(view.Name, view.GetRefreshSQL(), view.getRefreshCommand())+
 			fmt.Sprintf("; SELECT xmin FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) %d", view.OID)).ReadAll()
+		if timeoutSQL != "" && pg.HasCode(err, pgerrcode.QueryCanceled) && ctx.Err() == nil {
+			return ErrBlockingRefresh
+		}
 		if err == nil {
 			version = Version(results[len(results)-1].Rows[0][0])
 		}

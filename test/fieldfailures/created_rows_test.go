@@ -32,6 +32,17 @@ func TestCreatedRowsTravelUnlessANeighbourUsesThem(t *testing.T) {
 	f.requireRows(source, creatorRows)
 }
 
+func TestCreatedImmutableRowMustEqualTheTargets(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, sharedApplication)
+	f.execSQL(target, "INSERT INTO users VALUES (20, 'equal'), (21, 'resident')")
+	f.execThroughRouter("INSERT INTO users VALUES (20, 'equal')")
+	f.startReadyMove()
+	f.execThroughRouter("INSERT INTO users VALUES (21, 'created')")
+	f.waitForFailure("another row with the key [21]")
+	f.requireRows(target, "SELECT name FROM users WHERE id >= 20", "(equal)", "(resident)")
+}
+
 func TestCreatedImmutableRowsFollowTheTenant(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, sharedApplication)

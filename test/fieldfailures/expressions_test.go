@@ -112,7 +112,7 @@ func TestDataErrorFailsTheMoveAndNamesTheRow(t *testing.T) {
 		CREATE TABLE prices (id int PRIMARY KEY, organization_id bigint NOT NULL, amount int, total int GENERATED ALWAYS AS (amount * get_rate()) STORED);
 		CREATE TABLE events (id int, organization_id bigint NOT NULL, PRIMARY KEY (id)) PARTITION BY RANGE (id);
 		CREATE TABLE early_events PARTITION OF events FOR VALUES FROM (0) TO (1000);`,
-		rules:      `allowed_differences: ["table public.prices: constraint is_positive", "function public.get_rate()"]`,
+		rules:      `allowed_differences: ["table public.prices: constraint is_positive", "function public.get_rate()", "table public.events: partitions"]`,
 		sourceRows: "CREATE TABLE late_events PARTITION OF events FOR VALUES FROM (1000) TO (2000); INSERT INTO events SELECT g, 1 FROM generate_series(1, 1000) g",
 	})
 	requireFailure := func(expected ...string) {

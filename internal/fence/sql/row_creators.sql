@@ -19,6 +19,9 @@ LANGUAGE plpgsql AS $$
 BEGIN
     IF current_setting('cellshift.checked_tenant', true) <> '' THEN
         FOUND := cellshift.add_creator(root, row_key, current_setting('cellshift.checked_tenant'));
+    ELSIF current_setting('cellshift.migration', true) <> '' THEN
+        -- The row has no tenant, but the migration can link it to a fenced copy.
+        INSERT INTO cellshift.row_creator (relation, key, tenant) SELECT root, row_key, '' WHERE is_assigned;
     ELSIF cellshift.list_exporting_tenants() <> '{}' THEN
         INSERT INTO cellshift.pending_creator VALUES (root, row_key, is_assigned);
     END IF;
@@ -60,7 +63,7 @@ DECLARE
     tenant_key text := nullif(current_setting('cellshift.checked_tenant', true), '');
 BEGIN
     DELETE FROM cellshift.pending_creator WHERE ctid = NEW.ctid;
-    IF tenant_key IS NULL AND (current_setting('cellshift.migration', true) <> '') IS NOT TRUE THEN
+    IF tenant_key IS NULL THEN
         tenant_key := cellshift.find_written_tenant();
     END IF;
     IF tenant_key IS NULL OR cellshift.quote_table(NEW.root) IS NULL THEN

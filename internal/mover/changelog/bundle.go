@@ -37,7 +37,7 @@ func encodeSpoolRows(changes []Change, isBulk bool) (rows [][]byte, err error) {
 	slices.SortFunc(bundled, func(left, right Change) int {
 		return cmp.Or(cmp.Compare(left.TableOID, right.TableOID), cmp.Compare(left.Key, right.Key))
 	})
-	for bundle := range slices.Chunk(bundled, bundleSize) {
+	for _, bundle := range divideByWeight(bundled, bundleSize) {
 		row := bytes.NewBuffer([]byte{bundlePrefix})
 		compressor, err := flate.NewWriter(row, flate.BestSpeed)
 		if err == nil {
@@ -50,6 +50,25 @@ func encodeSpoolRows(changes []Change, isBulk bool) (rows [][]byte, err error) {
 	}
 	return rows, nil
 }
+
+// divideByWeight returns consecutive parts of changes whose weights reach maxWeight only with their last change.
+func divideByWeight(changes []Change, maxWeight int) (parts [][]Change) {
+	first, weight := 0, 0
+	for index, change := range changes {
+		if weight += change.getWeight(); weight >= maxWeight || index == len(changes)-1 {
+			parts, first, weight = append(parts, changes[first:index+1]), index+1, 0
+		}
+	}
+	return parts
+}
+
+// The key of a table without a unique one can have a whole text. Beyond maxPlainKeyBytes, each weightBytes of it count as a change.
+const (
+	maxPlainKeyBytes = 256
+	weightBytes      = 16
+)
+
+func (change Change) getWeight() int { return max(1, (len(change.Key)-maxPlainKeyBytes)/weightBytes) }
 
 func isBundle(row []byte) bool { return len(row) > 0 && row[0] == bundlePrefix }
 

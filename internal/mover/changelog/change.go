@@ -87,7 +87,8 @@ func (set Set) Contains(change Change) bool {
 // changeOverheadBytes is the memory of one buffered change without its key.
 const changeOverheadBytes = 64
 
-func (change Change) getSize() int { return changeOverheadBytes + len(change.Key) }
+// getSize counts a long key several times, since a round repeats it in each of its statements.
+func (change Change) getSize() int { return changeOverheadBytes*change.getWeight() + len(change.Key) }
 
 // encode returns the form of a change in the spool.
 func (change Change) encode() []byte {

@@ -21,7 +21,7 @@ const (
 	maxBufferedBytes = 32 << 20
 	// maxEntryAge bounds how long an unsettled change holds back the slot.
 	maxEntryAge = 3 * time.Second
-	// spoolPageSize is the number of changes per spool statement and per batch.
+	// spoolPageSize is the weight of the changes of a spool statement and of a batch. Most changes weigh 1.
 	spoolPageSize = 100_000
 )
 
@@ -133,7 +133,7 @@ type spoolOptions struct {
 }
 
 func (queue *queue) writeSpool(ctx context.Context, changes []Change, options spoolOptions) error {
-	for page := range slices.Chunk(changes, spoolPageSize) {
+	for _, page := range divideByWeight(changes, spoolPageSize) {
 		encoded, err := encodeSpoolRows(page, options.isBulk || len(changes) >= minBundledCount)
 		if err != nil {
 			return err
@@ -168,6 +168,7 @@ func (queue *queue) writeSpool(ctx context.Context, changes []Change, options sp
 type SpoolWriter struct {
 	backlog *Backlog
 	page    []Change
+	weight  int // of page
 	// Count is the number of changes added.
 	Count int
 }
@@ -179,7 +180,7 @@ func (backlog *Backlog) NewSpoolWriter() *SpoolWriter { return &SpoolWriter{back
 func (writer *SpoolWriter) Add(ctx context.Context, change Change) error {
 	writer.Count++
 	writer.page = append(writer.page, change)
-	if len(writer.page) < spoolPageSize {
+	if writer.weight += change.getWeight(); writer.weight < spoolPageSize {
 		return nil
 	}
 	return writer.Flush(ctx)
@@ -188,21 +189,21 @@ func (writer *SpoolWriter) Add(ctx context.Context, change Change) error {
 // Flush spools the buffered changes.
 func (writer *SpoolWriter) Flush(ctx context.Context) error {
 	page := writer.page
-	writer.page = nil
+	writer.page, writer.weight = nil, 0
 	return writer.backlog.Spool(ctx, page)
 }
 
-// spoolPageSQL selects tenant $1's rows after version $2 that hold about $3 changes. A row that starts with $4 counts as $5.
+// spoolPageSQL selects tenant $1's rows after version $2 that hold about $3 changes. A row that starts with $4 counts as $5, and any other as its length beyond $6 in units of $7.
 const spoolPageSQL = `SELECT version, change, weight FROM (
 		SELECT *, sum(weight) OVER (ORDER BY version ROWS UNBOUNDED PRECEDING) AS total_weight FROM (
-			SELECT version, change, CASE WHEN substr(change, 1, 1) = decode($4, 'escape') THEN $5::int ELSE 1 END AS weight
+			SELECT version, change, CASE WHEN substr(change, 1, 1) = decode($4, 'escape') THEN $5::int ELSE greatest(1, (octet_length(change) - $6::int) / $7::int) END AS weight
 			FROM cellshift.spooled_change WHERE tenant = $1 AND version > $2 ORDER BY version LIMIT $3) spooled
 	) weighed WHERE total_weight - weight < $3 ORDER BY version`
 
 // readSpool adds one page of the spool, as of the batch's snapshot.
 func (batch *Batch) readSpool(ctx context.Context) error {
 	backlog := batch.backlog
-	rows, _ := batch.Snapshot.GetConn().Query(ctx, spoolPageSQL, pgx.QueryExecModeExec, backlog.lease.Tenant, backlog.spoolCursor, spoolPageSize, string(bundlePrefix), bundleSize)
+	rows, _ := batch.Snapshot.GetConn().Query(ctx, spoolPageSQL, pgx.QueryExecModeExec, backlog.lease.Tenant, backlog.spoolCursor, spoolPageSize, string(bundlePrefix), bundleSize, maxPlainKeyBytes, weightBytes)
 	batch.spooled = map[int64][]Change{}
 	var version int64
 	var encoded []byte

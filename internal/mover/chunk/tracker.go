@@ -42,7 +42,9 @@ type Chunk struct {
 	// copiedAt is zero if the chunk predates the tracker.
 	copiedAt Clock
 	// repairedAt is when the chunk's latest differences were scheduled for repair.
-	repairedAt    Clock
+	repairedAt Clock
+	// evictedAt is when a round last left an evicted row to the chunk's comparison.
+	evictedAt     Clock
 	mismatchCount int
 	// auditRequest numbers the latest copy audit that has compared the chunk.
 	auditRequest int64

@@ -12,7 +12,7 @@ func (tracker *Tracker) WaitForVerification(ctx context.Context) (hasChunk bool,
 	for {
 		var isCovered bool
 		err = tracker.waitUntil(ctx, func() bool {
-			hasChunk, isCovered = tracker.selectVerification(tracker.clock) != nil, tracker.isCovered
+			hasChunk, isCovered = tracker.selectVerification(tracker.clock, tracker.clock) != nil, tracker.isCovered
 			return hasChunk || tracker.isVerified() && (!isCovered || tracker.allowsRepairs)
 		})
 		if err != nil || hasChunk || isCovered {
@@ -43,14 +43,14 @@ func (tracker *Tracker) WaitForVerifiedTables(ctx context.Context, minCount int)
 }
 
 // TakeVerificationBatch returns chunks that must equal the source under a snapshot taken
-// after clock, once that snapshot's round is applied. It returns nil if there are none.
-func (tracker *Tracker) TakeVerificationBatch(clock Clock) Batch {
-	return tracker.takeBatch(stateVerifying, func() *Chunk { return tracker.selectVerification(clock) })
+// after clock, once that snapshot's round is applied. That round ended after appliedClock. It returns nil if there are none.
+func (tracker *Tracker) TakeVerificationBatch(clock, appliedClock Clock) Batch {
+	return tracker.takeBatch(stateVerifying, func() *Chunk { return tracker.selectVerification(clock, appliedClock) })
 }
 
 // selectVerification does not wait for the rest of a large table. A chunk's pages are cached and still dirty soon
 // after its copy. Later, reading them costs a disk read, and setting their hint bits a write and often a page image in the WAL.
-func (tracker *Tracker) selectVerification(clock Clock) *Chunk {
+func (tracker *Tracker) selectVerification(clock, appliedClock Clock) *Chunk {
 	isNewer := func(state *tableState) bool { return !state.isCopied || state.copiedAt > clock }
 	// A missing parent hides its children, so parents are repaired first.
 	isUnverified := func(state *tableState) bool {
@@ -61,7 +61,7 @@ func (tracker *Tracker) selectVerification(clock Clock) *Chunk {
 			continue
 		}
 		for _, chunk := range state.chunks {
-			if chunk.state == stateCopied && max(chunk.copiedAt, chunk.repairedAt) <= clock {
+			if chunk.state == stateCopied && max(chunk.copiedAt, chunk.repairedAt) <= clock && chunk.evictedAt <= appliedClock {
 				return chunk
 			}
 		}

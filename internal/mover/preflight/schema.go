@@ -89,7 +89,7 @@ func (r *run) checkDefinitions(ctx context.Context) (problems []*problem, err er
 
 func (r *run) adviseOnView(view schemadiff.MaterializedView) *problem {
 	description := fmt.Sprintf("before the cutover, the move runs %s on cell %s", view.GetRefreshSQL(), r.TargetName)
-	remedy := fmt.Sprintf("refresh it on cell %s after the purge, until when it shows the tenant's rows there", r.SourceName)
+	remedy := fmt.Sprintf("expect a refresh on cell %s too, in the purge", r.SourceName)
 	if view.IsPopulated && !view.IsConcurrent() {
 		description += ", which blocks the view's readers"
 		remedy = "give the view a unique index, for a concurrent refresh; " + remedy

@@ -100,6 +100,7 @@ func (run *run) startReplication(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	run.applier.FilterEvictedKeys = run.tracker.LeaveToVerification
 	if run.copyAudit != nil {
 		run.copyAudit.Tracker = run.tracker
 	}

@@ -19,6 +19,9 @@ func (run *run) prepareApplier(ctx context.Context) error {
 		if err := transfer.ConvertAssignments(ctx, conn, run.target.Catalog.Schema, run.Lease.Tenant); err != nil {
 			return err
 		}
-		return transfer.DeleteInvalidParentKeys(ctx, conn, run.target.Catalog.Schema, run.Lease.Tenant)
+		if err := transfer.DeleteInvalidParentKeys(ctx, conn, run.target.Catalog.Schema, run.Lease.Tenant); err != nil {
+			return err
+		}
+		return transfer.AssignMigratedRows(ctx, conn, run.target.Catalog.Schema, run.Lease.Tenant)
 	})
 }

@@ -30,9 +30,10 @@ const (
 
 // snapshotPair holds a round's source snapshot and the target snapshot that follows it.
 type snapshotPair struct {
-	source, target     *pg.Snapshot
-	clock              chunk.Clock
-	hasWaitingSubtrees bool
+	source, target *pg.Snapshot
+	// clock precedes the round, and appliedClock follows its transfers.
+	clock, appliedClock chunk.Clock
+	hasWaitingSubtrees  bool
 }
 
 func (pair *snapshotPair) close() {
@@ -56,7 +57,7 @@ func (run *run) offerSnapshots(ctx context.Context, latest *round) error {
 		latest.batch.Snapshot.Close()
 		return err
 	}
-	pair := &snapshotPair{source: latest.batch.Snapshot, target: target, clock: latest.clock, hasWaitingSubtrees: latest.subtrees.HasWaitingKeys()}
+	pair := &snapshotPair{source: latest.batch.Snapshot, target: target, clock: latest.clock, appliedClock: run.tracker.GetClock(), hasWaitingSubtrees: latest.subtrees.HasWaitingKeys()}
 	// A chunk in flight may have evicted a row since the round; it spools the key first.
 	if latest.batch.IsComplete() {
 		response := <-run.pairRequests
@@ -104,7 +105,7 @@ func (run *run) verifyChunks(ctx context.Context) error {
 		if err != nil {
 			return streams.Abort(err)
 		}
-		takeBatch := func() chunk.Batch { return run.tracker.TakeVerificationBatch(pair.clock) }
+		takeBatch := func() chunk.Batch { return run.tracker.TakeVerificationBatch(pair.clock, pair.appliedClock) }
 		run.startComparisons(ctx, streams, &closers, pair, takeBatch, func(batch chunk.Batch) error { return run.verifyBatch(ctx, pair, batch) })
 	}
 }

@@ -2,13 +2,16 @@ package replicate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/schemadiff"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // viewState relates the target's materialized views to the source's. Its maps have versions by name.
@@ -20,6 +23,8 @@ type viewState struct {
 	refreshed map[string]schemadiff.Version
 	// written has the target's versions, after the mover's refresh, of the views from which another refresh would remove the tenant.
 	written map[string]schemadiff.Version
+	// blocking has the names of the views whose refresh has ended with schemadiff.ErrBlockingRefresh. Another try would block their readers again.
+	blocking []string
 }
 
 // refreshViews makes the target's materialized views at least as new as the source's, for the tenant's rows.
@@ -42,7 +47,7 @@ func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
 		versions[view.Name] = view.Version
 	}
 	if !maps.Equal(versions, state.observed) {
-		*state = viewState{observed: versions, observedAt: time.Now(), refreshed: unpopulated, written: map[string]schemadiff.Version{}}
+		*state = viewState{observed: versions, observedAt: time.Now(), refreshed: unpopulated, written: map[string]schemadiff.Version{}, blocking: state.blocking}
 	}
 	for _, view := range views {
 		if state.refreshed[view.Name] == view.Version && (!view.ReadsHiddenRows || state.written[view.Name] == view.TargetVersion) {
@@ -55,7 +60,13 @@ func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
 			return newWaitReason("%s, which follows every refresh on cell %s; %s", description, run.source.Name, remedy), nil
 		}
 		run.Status.SetWaitingFor(description)
-		version, err := view.Refresh(ctx, run.target.Snapshots, run.Lease.Tenant)
+		version, err := schemadiff.Version(""), schemadiff.ErrBlockingRefresh
+		if view.IsConcurrent() || !slices.Contains(state.blocking, view.Name) {
+			version, err = view.Refresh(ctx, run.target.Snapshots, run.Lease.Tenant)
+		}
+		if errors.Is(err, schemadiff.ErrBlockingRefresh) {
+			state.blocking = sliceutil.AppendDistinct(state.blocking, view.Name)
+		}
 		if err != nil {
 			return newWaitReason("%s, which has failed: %v; %s", description, err, remedy), context.Cause(ctx)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -44,7 +45,7 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 		if err := table.adoptEqualRows(ctx, target, staging); err != nil {
 			return err
 		}
-		var evicted []changelog.Change
+		var evictedKeys []changelog.Key
 		for _, index := range indexes {
 			conflicts, err := table.findConflicts(ctx, target, index, staging)
 			if err != nil {
@@ -59,9 +60,7 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 			if err != nil {
 				return fmt.Errorf("look up evicted rows of %s: %w", table.GetName(), err)
 			}
-			for _, key := range keys {
-				evicted = append(evicted, changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: key})
-			}
+			evictedKeys = append(evictedKeys, keys...)
 			// A row of the tenant that has committed since the DELETE fails the INSERT, which is retried.
 			if err := table.checkCollision(ctx, target, index, conflicts); err != nil {
 				return table.classifyCollision(ctx, source, target, conflicts, err)
@@ -74,11 +73,22 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 		if err := table.recheckDeferrableIndexes(ctx, target, staging, indexes); err != nil {
 			return err
 		}
-		if err := applier.Spool(ctx, evicted); err != nil {
+		if err := applier.spoolEvictedKeys(ctx, source, table, transfer.snapshot, evictedKeys); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (applier *Applier) spoolEvictedKeys(ctx context.Context, source *pgx.Conn, table *Table, snapshot pg.SnapshotID, keys []changelog.Key) (err error) {
+	if snapshot != "" && len(keys) > 0 && table.Source.Kind == tenancy.KindOwned && applier.FilterEvictedKeys != nil {
+		if keys, err = applier.FilterEvictedKeys(ctx, source, table, keys); err != nil {
+			return fmt.Errorf("find the chunks of the evicted rows of %s: %w", table.GetName(), err)
+		}
+	}
+	return applier.Spool(ctx, sliceutil.Map(keys, func(key changelog.Key) changelog.Change {
+		return changelog.Change{Kind: changelog.KindRow, TableOID: table.Source.OID, Key: key}
+	}))
 }
 
 // conflictSet is the target's rows that conflict with staged rows on one index.
@@ -115,9 +125,14 @@ func (table *Table) findConflicts(ctx context.Context, target *pgx.Conn, index t
 // checkCollision fails if one of conflicts is a row that is not the move's own.
 func (table *Table) checkCollision(ctx context.Context, target *pgx.Conn, index tenancy.UniqueIndex, conflicts conflictSet) error {
 	expressions := strings.Join(index.Expressions, ", ")
-	var value string
+	var value, owner string
+	ownerSQL := "NULL::text"
+	if table.Target.Kind == tenancy.KindOwned {
+		ownerSQL = table.Target.GetClaimantExpression(Alias)
+	}
 	// With LIMIT, the planner expects an early match and compares every pair of rows.
-	err := target.QueryRow(ctx, fmt.Sprintf("SELECT min(%s) %s AND (%s) IS NOT TRUE HAVING count(*) > 0", conflicts.valueSQL, conflicts.fromSQL, table.Target.getImportedPredicate()), pgx.QueryExecModeExec).Scan(&value)
+	err := target.QueryRow(ctx, fmt.Sprintf("SELECT min(%s), coalesce(min(%s), '') %s AND (%s) IS NOT TRUE HAVING count(*) > 0",
+		conflicts.valueSQL, ownerSQL, conflicts.fromSQL, table.Target.getImportedPredicate()), pgx.QueryExecModeExec).Scan(&value, &owner)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return nil
@@ -128,8 +143,8 @@ func (table *Table) checkCollision(ctx context.Context, target *pgx.Conn, index 
 	if table.Target.IsAssigned {
 		remedy += "; if both are one row that several tenants use, " + assignment.Conflict{Table: table.Target.Table}.GetRemedy()
 	}
-	return fmt.Errorf("%w: collision on constraint %s of %s: (%s) = %s belongs to a row on the target that is not the tenant's; %s",
-		ErrUnmovable, index.Name, table.GetName(), expressions, value, remedy)
+	return &collisionError{ownerSQL: pg.QuoteLiteral(owner), error: fmt.Errorf("%w: collision on constraint %s of %s: (%s) = %s belongs to a row on the target that is not the tenant's; %s",
+		ErrUnmovable, index.Name, table.GetName(), expressions, value, remedy)}
 }
 
 // classifyCollision replaces an error of checkCollision with a BlockedError if other moves from the same source will replace the conflicting rows.
@@ -162,7 +177,11 @@ func (table *Table) recheckDeferrableIndexes(ctx context.Context, target *pgx.Co
 		if !index.Deferrable || isTenantScoped {
 			continue
 		}
-		if err := table.waitForWriters(ctx, target); err != nil {
+		isExclusive, err := table.hasOnlyImportedParents(ctx, target, index, staging)
+		if err == nil && !isExclusive {
+			err = table.waitForWriters(ctx, target)
+		}
+		if err != nil {
 			return fmt.Errorf("check deferrable constraint %s: %w", index.Name, err)
 		}
 		conflicts, err := table.findConflicts(ctx, target, index, staging)
@@ -175,6 +194,23 @@ func (table *Table) recheckDeferrableIndexes(ctx context.Context, target *pgx.Co
 		}
 	}
 	return nil
+}
+
+// hasOnlyImportedParents reports whether index has the columns of a reference by which every staged row names a row of the import.
+// A neighbour's conflicting row would name that row too, which the fence refuses.
+func (table *Table) hasOnlyImportedParents(ctx context.Context, target *pgx.Conn, index tenancy.UniqueIndex, staging string) (isTrue bool, err error) {
+	var conditions []string
+	for _, reference := range tenancy.ListBindingReferences(table.Target.References) {
+		if parent := reference.Parent; !index.Exclusion && reference.ForeignKey != nil && !reference.ForeignKey.Deferrable &&
+			!slices.ContainsFunc(reference.Columns, func(column tenancy.Column) bool { return !slices.Contains(index.Expressions, column.Name) }) {
+			conditions = append(conditions, fmt.Sprintf("(SELECT count(*) = 0 FROM %s s WHERE NOT EXISTS (SELECT FROM %s p WHERE %s AND (%s) IS TRUE))",
+				staging, parent.GetRelation(), reference.GetJoinCondition("s", "p"), parent.GetImportedPredicate("p", table.Target.Tenant)))
+		}
+	}
+	if len(conditions) > 0 {
+		err = target.QueryRow(ctx, "SELECT "+strings.Join(conditions, " OR "), pgx.QueryExecModeExec).Scan(&isTrue)
+	}
+	return isTrue, err
 }
 
 // writerTimeout ends a wait for a neighbour that is itself waiting for the staged rows.

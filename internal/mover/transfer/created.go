@@ -33,6 +33,9 @@ func (applier *Applier) CopyCreatedRows(ctx context.Context, table *Table, creat
 			_, isPresent := slices.BinarySearch(present, key)
 			return isPresent
 		})
+		if err == nil && len(present) > 0 {
+			err = applier.requireEqualRows(ctx, table, present)
+		}
 		if err == nil && len(missing) > 0 {
 			err = applier.insertSharedRows(ctx, table, table.Source.Key, missing)
 		}
@@ -47,6 +50,30 @@ func (applier *Applier) CopyCreatedRows(ctx context.Context, table *Table, creat
 		}
 	}
 	return nil
+}
+
+// requireEqualRows fails if the target has a row of its own, with other values, for one of the keys of created rows.
+func (applier *Applier) requireEqualRows(ctx context.Context, table *Table, keys []changelog.Key) error {
+	if !table.Source.KeyIsUnique {
+		return nil
+	}
+	getDigestsSQL := func(side Side, predicate string) string {
+		return fmt.Sprintf("SELECT encode(sha256(convert_to(ROW(%s)::text, 'SQL_ASCII')), 'hex') || %s %s",
+			JoinColumns(table.copyColumns, side.GetValueSQL), side.GetKeySQL(side.Key), side.getFromSQL(side.getKeyPredicate(side.Key, keys)+" AND "+predicate))
+	}
+	stored, err := queryKeys(ctx, applier.Target, getDigestsSQL(table.Target, "NOT "+table.Target.getCopiedPredicate(Alias)))
+	if err != nil || len(stored) == 0 {
+		return err
+	}
+	expected, err := queryKeys(ctx, applier.Source, getDigestsSQL(table.Source, "true"))
+	slices.Sort(expected)
+	for _, row := range stored {
+		if _, isEqual := slices.BinarySearch(expected, row); !isEqual && err == nil {
+			return fmt.Errorf("%w: collision: the target has another row with the key %v; start again with --on-collision isolate, or, if the tenant does not need its row, delete that key from cellshift.row_creator on the source",
+				ErrUnmovable, row.GetValues()[1:])
+		}
+	}
+	return err
 }
 
 // copyAllCreatedRows is CopyCreatedRows for every immutable row of table that the tenant has created.

@@ -42,6 +42,8 @@ type Applier struct {
 	MaxTransfers int
 	// Spool durably schedules changes for a later round.
 	Spool func(context.Context, []changelog.Change) error
+	// FilterEvictedKeys, if not nil, returns those of the keys that a round has evicted which must be spooled.
+	FilterEvictedKeys func(ctx context.Context, source *pgx.Conn, table *Table, keys []changelog.Key) ([]changelog.Key, error)
 
 	// HasAssignmentRequests is set when a transfer has added to cellshift.assignment_request on the source.
 	HasAssignmentRequests atomic.Bool
@@ -157,7 +159,7 @@ func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) erro
 			return applier.findRefusedRow(ctx, transfer, err)
 		}
 		if !errors.Is(err, errReleasedKeys) {
-			return err
+			return applier.classifyCollision(ctx, err)
 		}
 		if err := applier.Target.Use(ctx, func(conn *pgx.Conn) error {
 			return fence.DrainReleasedKeys(ctx, conn, applier.Lease.Tenant, applier.Catalog.targetSchema)

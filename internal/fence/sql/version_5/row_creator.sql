@@ -1,4 +1,4 @@
--- The tenant whose transaction, or whose import, inserted a row of a shared table. key is that of Table.GetAssignmentKey.
+-- The tenant whose transaction, or whose import, inserted a row of a shared table. It is empty for `cellshift migrate`. key is that of Table.GetAssignmentKey.
 -- It has no unique index, so that it makes no INSERT wait or fail. A record can outlive its row, as after TRUNCATE.
 CREATE TABLE IF NOT EXISTS cellshift.row_creator (
     relation regclass NOT NULL,

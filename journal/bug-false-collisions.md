@@ -1,0 +1,13 @@
+# A move failed on a collision with a migration's row, or with another move's outdated copy
+
+**Found by** the independent check of the documented limits.
+
+**Symptom.** A backfill that inserted a shared row for each tenant failed the move. So did the transfer of a project between two tenants that were moving to one cell.
+
+**Cause.** Every conflicting row that was not the import's own counted as a resident's.
+
+**Fix.** The fence records the shared rows that `cellshift migrate` inserts, and a job assigns to its copy those that only the copy references. A collision with the copy of another tenant of the same source is retried, since the source's own constraint proves that row outdated.
+
+**Cost and limits.** Two tenants that exchange rows, or a move that stays paused, still fail the move, after the timeout of a recurring error.
+
+**Test.** `documented/migration-with-shared-row-fails-move.sh` and `documented/transfer-between-moving-tenants-fails-move.sh` in `test/bugs`.
