@@ -321,6 +321,9 @@ func (s operatorService) RevertMove(ctx context.Context, request *cellshiftv1.Mo
 	if err := cmp.Or(err, s.fleet.CheckNotLost(ctx, tenant)); err != nil {
 		return nil, err
 	}
+	if err := s.fleet.RecoverPreviousOwner(ctx, tenant); err != nil {
+		return nil, err
+	}
 	return s.updateNamedMove(ctx, request, func(tenant authority.Tenant) error {
 		if err := tenant.RevertMove(getCaller(ctx).requestID); err != nil {
 			return err

@@ -43,7 +43,7 @@ func (s routeService) GetRoute(ctx context.Context, request *cellshiftv1.GetRout
 		return nil, err
 	}
 	cell, err := s.store.Cells.Read(ctx, tenant.GetCell())
-	return &cellshiftv1.GetRouteResponse{Route: tenant.GetRoute(), Cell: cell.Value.GetAddress()}, err
+	return &cellshiftv1.GetRouteResponse{Route: tenant.GetRoute(), Cell: authority.GetRoutedAddress(cell.Value)}, err
 }
 
 // getRouteTimeout returns how long a request waits for the tenant's route, which is zero if it has one.

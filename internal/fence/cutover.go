@@ -81,7 +81,7 @@ func (frozen *Frozen) Seal(ctx context.Context, newOwner domain.CellName, checks
 		return wrapError("seal", frozen.lease.Tenant, errors.New("the freeze has ended"))
 	}
 	seal := frozen.lease.formatCall("seal", formatInteger(frozen.attempt), pg.QuoteLiteral(newOwner))
-	_, err := commitStep(ctx, frozen.conn, frozen.options.StandbyTimeout, slices.Concat([]string{seal}, checks, []string{"COMMIT"})...)
+	_, err := commitStep(ctx, frozen.conn, frozen.options.StandbyTimeout, slices.Concat([]string{seal, formatDeparture(frozen.lease)}, checks, []string{"COMMIT"})...)
 	if err != nil {
 		return errors.Join(wrapError("seal", frozen.lease.Tenant, err), frozen.Release(ctx))
 	}

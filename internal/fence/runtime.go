@@ -63,6 +63,7 @@ var (
 		"transitions",
 		"tenant_sequences",
 		"void",
+		"cell_identity",
 		"drain",
 		"router_waits",
 		"ledger",

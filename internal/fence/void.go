@@ -2,6 +2,9 @@ package fence
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
@@ -15,6 +18,31 @@ import (
 func VoidAttempt(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, epoch domain.Epoch, attempt domain.Attempt, source domain.CellName) error {
 	return wrapError("void attempt", tenant, executeSQL(ctx, conn,
 		formatCall("void_attempt", tenant, formatInteger(epoch), formatInteger(attempt), pg.QuoteLiteral(source))))
+}
+
+// VoidToken is the secret of one attempt, with which a router proves to the source that the target has voided it.
+type VoidToken struct {
+	tenant  domain.TenantKey
+	attempt domain.Attempt
+	secret  string
+}
+
+// NewVoidToken returns a random token.
+func NewVoidToken(tenant domain.TenantKey, attempt domain.Attempt) VoidToken {
+	return VoidToken{tenant: tenant, attempt: attempt, secret: rand.Text()}
+}
+
+// FormatTargetSQL returns a statement for the transaction of BeginAttempt.
+func (token VoidToken) FormatTargetSQL(source domain.CellName) string {
+	return fmt.Sprintf("UPDATE cellshift.lease SET void_token = '%s', token_attempt = %d, token_source = %s WHERE tenant = %s",
+		token.secret, token.attempt, pg.QuoteLiteral(source), pg.QuoteLiteral(token.tenant))
+}
+
+// FormatSourceSQL returns a statement for the transaction of the seal. The source never receives the secret.
+func (token VoidToken) FormatSourceSQL() string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", token.attempt, token.secret))
+	return fmt.Sprintf("UPDATE cellshift.lease SET void_token = NULL, token_attempt = %d, token_digest = '%x', seal_time = clock_timestamp() WHERE tenant = %s",
+		token.attempt, digest, pg.QuoteLiteral(token.tenant))
 }
 
 // ForceActivation is Activate without ErrVoid. The caller must know that the source can never be unsealed:

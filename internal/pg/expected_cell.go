@@ -30,7 +30,7 @@ func checkExpectedCell(ctx context.Context, conn *pgconn.PgConn, expected string
 	if expected == "" {
 		return nil
 	}
-	results, err := conn.Exec(ctx, "SELECT max(cell_name || '/' || cell_id) FROM cellshift.cell_identity").ReadAll()
+	results, err := conn.Exec(ctx, "SELECT pg_catalog.max(pg_catalog.concat(cell_name, '/', cell_id)) FROM cellshift.cell_identity").ReadAll()
 	if err != nil {
 		return fmt.Errorf("read cellshift.cell_identity: %w", err)
 	}

@@ -185,6 +185,8 @@ func (r *Router) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
 	case errors.Is(err, routes.ErrUnknownTenant):
 		return nil, addHint(newError(pgerrcode.InvalidCatalogName, "tenant %q is not registered", key),
 			"Spell the key as PostgreSQL prints it. Register a new tenant with `cellshift tenant create`.")
+	case errors.Is(err, routes.ErrPendingTenant):
+		return nil, addHint(newError(pgerrcode.CannotConnectNow, "tenant %q is new, and the other cells have not confirmed yet that its key is unique", key), "See `cellshift cell list`.")
 	case errors.As(err, new(*routes.AmbiguousTenantError)):
 		return nil, newError(pgerrcode.SQLServerRejectedEstablishmentOfSQLConnection, "%s", err)
 	case err != nil:

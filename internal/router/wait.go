@@ -17,6 +17,8 @@ const (
 	maxBackoff = 25 * time.Millisecond
 	// refreshDelay is the waiting time after which a refused request suspects the route stream.
 	refreshDelay = 100 * time.Millisecond
+	// tieBreakDelay is the waiting time after which a refused request suspects that no mover or controller will end the attempt.
+	tieBreakDelay = time.Second
 	// hintRetryCount is how often a request polls a hinted cell before it asks the routed one again.
 	hintRetryCount = 2
 )
@@ -159,6 +161,9 @@ func (w *waitState) selectNextCell(failed retry) time.Duration {
 		return maxBackoff
 	case failed.tenant != nil && elapsed > refreshDelay && refusal.State != fence.StateFrozen:
 		w.router.routes.Refresh(w.router.ctx, failed.tenant)
+	}
+	if (refusal.State == fence.StateSealed || refusal.State == fence.StateImporting) && failed.tenant != nil && elapsed > tieBreakDelay && !w.router.routes.IsCurrent() {
+		w.router.pools.BreakTie(failed.tenant)
 	}
 	// The routed cell is still importing if a committed attempt was voided, and its source then serves the tenant.
 	mayBeVoided := refusal.State == fence.StateImporting && refusal.Tenant == failed.tenant.Key && !wasHinted && elapsed > refreshDelay

@@ -66,6 +66,7 @@ func TestOnlyGeneratedKeysAreRoutedWhileACellIsDown(t *testing.T) {
 	generated := domain.TenantKey(pgtest.QueryValue[string](t, c.GetAppDSN(1), "INSERT INTO organizations DEFAULT VALUES RETURNING id::text"))
 	c.WaitUntil(func(ctx context.Context) error { return insertNote(ctx, c.GetTenantDSN(1, generated), generated) })
 	requireFailure(t, c, "have not confirmed yet", "route", "get", "40")
+	require.Error(t, insertNote(t.Context(), c.GetTenantDSN(1, "40"), "40"))
 	requireFailure(t, c, "repeat the command", "tenant", "create", "41", "--cell", "cell-1")
 	waitForOutput(c, `the new tenant "40" has no route`, "cell", "list")
 	c.StartAll()
@@ -144,4 +145,21 @@ func TestSessionOnAnotherCellIsRefused(t *testing.T) {
 	_, err = pg.Connect(t.Context(), pg.AddExpectedCell(c.GetAdminDSN(2), "cell-1", cellID))
 	require.ErrorContains(t, err, `leads to the database of cell "cell-2/`)
 	require.True(t, pg.IsOutage(err))
+}
+
+func TestLatestOldCopyIsPromotedWhenTheOwnerIsLostWithTheAuthority(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, testcluster.WithSingleNodes())
+	c.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
+	c.Kill("cell-2")
+	wipeController(t, c, "controller-1")
+	c.Restart("controller-1")
+	c.MustRun("tenancy", "apply", c.WriteFile("tenancy.yaml", tenancyFile))
+	c.MustRun("cell", "add", "cell-1", "--dsn", string(c.GetAdminDSN(1)))
+	requireFailure(t, c, "no registered cell has", "move", "revert", "99", "--accept-lost-writes")
+	c.MustRun("move", "revert", "1", "--accept-lost-writes")
+	require.NoError(t, insertNote(t.Context(), c.GetAppDSN(1), "1"))
+	c.StartAll()
+	c.MustRun("cell", "add", "cell-2", "--dsn", string(c.GetAdminDSN(2)))
+	requireOnlyOwner(t, c, "1", 1)
 }

@@ -268,8 +268,10 @@ type CellAddress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// host:port of the primary and its standbys, in any order.
-	Hosts         []string `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	Database      string   `protobuf:"bytes,3,opt,name=database,proto3" json:"database,omitempty"`
+	Hosts    []string `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Database string   `protobuf:"bytes,3,opt,name=database,proto3" json:"database,omitempty"`
+	// The ID that the database has saved beside name. Only the RouteService sets it.
+	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +323,13 @@ func (x *CellAddress) GetHosts() []string {
 func (x *CellAddress) GetDatabase() string {
 	if x != nil {
 		return x.Database
+	}
+	return ""
+}
+
+func (x *CellAddress) GetId() string {
+	if x != nil {
+		return x.Id
 	}
 	return ""
 }
@@ -1419,11 +1428,12 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x03R\n" +
 	"durationMs\x12'\n" +
-	"\x0fcancels_writers\x182 \x01(\bR\x0ecancelsWriters\"S\n" +
+	"\x0fcancels_writers\x182 \x01(\bR\x0ecancelsWriters\"c\n" +
 	"\vCellAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12\x1a\n" +
-	"\bdatabase\x18\x03 \x01(\tR\bdatabase\")\n" +
+	"\bdatabase\x18\x03 \x01(\tR\bdatabase\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\")\n" +
 	"\x0fGetRouteRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"l\n" +
 	"\x10GetRouteResponse\x12)\n" +

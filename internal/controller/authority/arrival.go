@@ -42,14 +42,20 @@ func (t Tenant) FindRevertTarget() (string, error) {
 	return "", NewError(ErrInvalidState, "no previous owner holds a copy of tenant %q, as far as the controllers know: use `cellshift move start`", t.Key)
 }
 
-// PromoteCopy makes cell the owner at the next epoch, and records that as a finished move. cell must have the drain record of attempt.
-func (t Tenant) PromoteCopy(cell string, attempt int64) {
-	move := &cellshiftv1.Move{
-		Id: NewID(), Tenant: string(t.Key), Source: t.FindArrival().GetCell(), Target: cell, IsRevert: true,
-		Options: &cellshiftv1.MoveOptions{}, CreateTime: timestamppb.Now(),
+// RecordPreviousOwner completes the arrival at epoch, if that is still the latest, with a cell whose seal has preceded it.
+func (t Tenant) RecordPreviousOwner(epoch int64, cell string) {
+	if arrival := t.FindArrival(); t.Cell != "" && t.Cell != cell && arrival.GetEpoch() == epoch && slices.Contains(t.RetainedCells, cell) {
+		t.Arrival = &authorityv1.Arrival{Cell: t.Cell, Epoch: epoch, PreviousCell: cell}
 	}
-	t.Adopt(cell, t.Epoch+1, attempt)
-	t.Move = move
+}
+
+// PromoteCopy makes cell the owner instead of lostCell, at the epoch after epoch, and records that as a finished move.
+// cell must have the drain record of attempt.
+func (t Tenant) PromoteCopy(lostCell, cell string, epoch, attempt int64) {
+	t.Adopt(cell, epoch+1, attempt)
+	t.Move = &cellshiftv1.Move{
+		Id: NewID(), Tenant: string(t.Key), Source: lostCell, Target: cell, IsRevert: true, Options: &cellshiftv1.MoveOptions{}, CreateTime: timestamppb.Now(),
+	}
 	t.setPhase(cellshiftv1.Phase_PHASE_MOVED)
 }
 

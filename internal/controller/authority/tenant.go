@@ -226,7 +226,11 @@ func (t Tenant) Adopt(cell string, epoch, attempt int64) {
 	if epoch > t.Epoch+1 {
 		t.removePassedCopyAudits() // Their cells may have owned the tenant again.
 	}
+	removed := t.Arrival
 	t.Arrival, t.PartialCells = &authorityv1.Arrival{Cell: cell, Epoch: epoch}, nil
+	if epoch == t.Epoch && removed.GetCell() == cell {
+		t.Arrival.PreviousCell = removed.GetPreviousCell()
+	}
 	if t.Cell != "" {
 		t.FormerCells = SetMembership(t.FormerCells, t.Cell, true)
 	}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -56,19 +57,21 @@ func (f *Fleet) CheckNotLost(ctx context.Context, tenant authority.Tenant) error
 // gets a drain record, the authority commits, and the copy is activated. After a crash before the commit, the reconciliation ends
 // the import, and after it, the reconciliation activates the copy. commit wraps the transition of the commit.
 func (f *Fleet) PromoteOldCopy(ctx context.Context, lost authority.Tenant, commit func(change func(authority.Tenant) error) (authority.Tenant, error)) (authority.Tenant, error) {
-	target, err := lost.FindRevertTarget()
-	if err != nil {
-		return lost, err
-	}
 	if isLost, err := f.readIsLost(ctx, lost); err != nil {
 		return lost, errors.Join(err, authority.NewError(authority.ErrInvalidState, "if cell %s is gone for good, run `cellshift cell remove %[1]s --force` first", lost.GetCell()))
 	} else if !isLost {
 		return lost, authority.NewError(authority.ErrInvalidState, "cell %s has not lost tenant %q: run `cellshift move revert` without --accept-lost-writes", lost.GetCell(), lost.Key)
 	}
+	selected, err := f.selectCopyToPromote(ctx, lost)
+	if err != nil {
+		return lost, err
+	}
+	// An authority that has never had the lost owner knows no epoch.
+	epoch := max(lost.GetEpoch(), selected.departedEpoch+1, int64(selected.row.Epoch))
 	errChanged := authority.NewError(authority.ErrTryLater, "the record of tenant %q has just changed: repeat the command", lost.Key)
 	tenant := lost
-	err = f.useCell(ctx, target, func(s session) error {
-		if err := checkCopyComplete(ctx, s, lost); err != nil {
+	err = f.useCell(ctx, selected.cell, func(s session) error {
+		if err := checkCopyComplete(ctx, s, lost.Key, selected.departedEpoch); err != nil {
 			return err
 		}
 		leased, err := f.store.UpdateTenant(ctx, lost.Key, func(tenant authority.Tenant) error {
@@ -82,14 +85,16 @@ func (f *Fleet) PromoteOldCopy(ctx context.Context, lost authority.Tenant, commi
 		if err != nil {
 			return err
 		}
-		if _, err := fence.BeginImport(ctx, s.Conn, getLease(leased)); err != nil {
+		lease := getLease(leased)
+		lease.Epoch = domain.Epoch(epoch)
+		if _, err := fence.BeginImport(ctx, s.Conn, lease); err != nil {
 			return err
 		}
 		// Only now can no purge start.
-		if err := checkCopyComplete(ctx, s, lost); err != nil {
+		if err := checkCopyComplete(ctx, s, lost.Key, selected.departedEpoch); err != nil {
 			return err
 		}
-		if err := fence.MarkDrained(ctx, s.Conn, getLease(leased), domain.Attempt(leased.Attempt), promotionStandbyTimeout); err != nil {
+		if err := fence.MarkDrained(ctx, s.Conn, lease, domain.Attempt(leased.Attempt), promotionStandbyTimeout); err != nil {
 			return err
 		}
 		failpoint.Reach("controller/before-promotion")
@@ -97,7 +102,7 @@ func (f *Fleet) PromoteOldCopy(ctx context.Context, lost authority.Tenant, commi
 			if tenant.Epoch != leased.Epoch || tenant.Cell != leased.Cell || tenant.Generation != leased.Generation || tenant.Job != nil {
 				return errChanged
 			}
-			tenant.PromoteCopy(target, leased.Attempt)
+			tenant.PromoteCopy(cmp.Or(lost.FindArrival().GetCell(), string(selected.row.Owner)), selected.cell, epoch, leased.Attempt)
 			return nil
 		})
 		if err != nil {
@@ -108,18 +113,18 @@ func (f *Fleet) PromoteOldCopy(ctx context.Context, lost authority.Tenant, commi
 	return tenant, err
 }
 
-// checkCopyComplete fails unless the cell has kept the rows that it had when the tenant left it.
-func checkCopyComplete(ctx context.Context, s session, tenant authority.Tenant) error {
-	row, err := fence.GetStatus(ctx, s, tenant.Key)
+// checkCopyComplete fails unless the cell has kept the rows that it had when the tenant left it at departedEpoch.
+func checkCopyComplete(ctx context.Context, s session, key domain.TenantKey, departedEpoch int64) error {
+	row, err := fence.GetStatus(ctx, s, key)
 	if err != nil {
 		return err
 	}
-	purgedEpoch, err := fence.ReadPurgedEpoch(ctx, s.Conn, tenant.Key)
+	history, err := fence.ReadCopyHistory(ctx, s.Conn, key)
 	if err != nil {
 		return err
 	}
-	if arrivalEpoch := tenant.FindArrival().GetEpoch(); !row.HasRetainedRows || int64(row.Epoch) < arrivalEpoch-1 || int64(purgedEpoch) >= arrivalEpoch {
-		return authority.NewError(authority.ErrInvalidState, "its copy of tenant %q is incomplete, because a purge has begun or the cell was restored", tenant.Key)
+	if !row.HasRetainedRows || int64(row.Epoch) < departedEpoch || int64(history.PurgedEpoch) > departedEpoch {
+		return authority.NewError(authority.ErrInvalidState, "its copy of tenant %q is incomplete, because a purge has begun or the cell was restored", key)
 	}
 	return nil
 }

@@ -94,7 +94,7 @@ func (h *Hub) applyTenantChanges(changes []authority.Change[*authorityv1.Tenant]
 func (h *Hub) applyCellChanges([]authority.Change[*authorityv1.Cell]) {
 	cells, hash := map[string]*cellshiftv1.CellAddress{}, fnv.New64a()
 	for name, record := range h.store.Cells.List() {
-		cells[name] = record.Value.GetAddress()
+		cells[name] = authority.GetRoutedAddress(record.Value)
 	}
 	_, _ = hash.Write([]byte(strings.Join(slices.Sorted(maps.Keys(cells)), ","))) // It never fails.
 	h.mutex.Lock()

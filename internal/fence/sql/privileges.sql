@@ -52,3 +52,5 @@ GRANT EXECUTE ON FUNCTION cellshift.admit_tenant, cellshift.admit_locking_read, 
 GRANT EXECUTE ON FUNCTION cellshift.is_server_confirmed, cellshift.has_outdated_tenant TO PUBLIC;
 GRANT SELECT ON cellshift.admitted_export TO PUBLIC;
 GRANT USAGE ON DOMAIN cellshift.checked_generation, cellshift.session_tenant, cellshift.local_max_wait TO PUBLIC;
+GRANT EXECUTE ON FUNCTION cellshift.get_cell_identity, cellshift.find_overdue_seal, cellshift.void_overdue_attempt, cellshift.get_void_token,
+    cellshift.unseal_voided_attempt TO PUBLIC;

@@ -78,3 +78,41 @@ BEGIN
     END IF;
     PERFORM cellshift.require_status(status, status.epoch >= old_epoch + 2) FROM cellshift.status WHERE tenant = tenant_key;
 END $$;
+
+-- A router breaks the tie when no mover or controller does. It has an application's role, so each step needs the result of the one before:
+--
+--   source  find_overdue_seal      the token's digest, once the attempt has been sealed for 2 s
+--   target  void_overdue_attempt   needs the digest
+--   target  get_void_token         the token, once that void has committed
+--   source  unseal_voided_attempt  needs the token
+CREATE OR REPLACE FUNCTION cellshift.digest_void_token(token text, attempt bigint) RETURNS text
+LANGUAGE sql IMMUTABLE RETURN encode(sha256(convert_to(attempt::text || ' ' || token, 'SQL_ASCII')), 'hex');
+
+-- A role that may dump this schema can read the token. Only one that can change tenants' rows anyway may use it.
+CREATE OR REPLACE FUNCTION cellshift.may_break_tie(seal_time timestamptz) RETURNS boolean
+LANGUAGE sql RETURN seal_time < clock_timestamp() - interval '2s'
+    AND EXISTS (SELECT FROM cellshift.fenced_table WHERE has_table_privilege(session_user, relation::oid, 'DELETE, UPDATE'));
+
+CREATE OR REPLACE FUNCTION cellshift.find_overdue_seal(tenant_key text) RETURNS TABLE (target_name text, digest text)
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT owner, token_digest FROM cellshift.ownership JOIN cellshift.lease USING (tenant)
+    WHERE tenant = tenant_key COLLATE "C" AND state = 'sealed' AND sealed_attempt = token_attempt AND cellshift.may_break_tie(seal_time)
+$$;
+
+CREATE OR REPLACE FUNCTION cellshift.void_overdue_attempt(tenant_key text, digest text) RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT cellshift.void_attempt(tenant, epoch, token_attempt, token_source) FROM cellshift.ownership JOIN cellshift.lease USING (tenant)
+    WHERE tenant = tenant_key COLLATE "C" AND cellshift.digest_void_token(void_token, token_attempt) = digest AND voided_attempt IS DISTINCT FROM token_attempt
+$$;
+
+-- A transaction that has written could see its own void, and roll it back.
+CREATE OR REPLACE FUNCTION cellshift.get_void_token(tenant_key text) RETURNS SETOF text
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT void_token FROM cellshift.lease WHERE tenant = tenant_key COLLATE "C" AND voided_attempt = token_attempt AND pg_current_xact_id_if_assigned() IS NULL
+$$;
+
+CREATE OR REPLACE FUNCTION cellshift.unseal_voided_attempt(tenant_key text, token text) RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT cellshift.unseal(tenant, epoch, sealed_attempt) FROM cellshift.ownership JOIN cellshift.lease USING (tenant)
+    WHERE tenant = tenant_key COLLATE "C" AND state = 'sealed' AND cellshift.digest_void_token(token, sealed_attempt) = token_digest AND cellshift.may_break_tie(seal_time)
+$$;

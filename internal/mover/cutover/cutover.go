@@ -55,8 +55,9 @@ type Cutover struct {
 	SealedSteps []SealedStep
 	Progress    *cellshiftv1.Progress
 
-	attempt  domain.Attempt
-	timeline cellshiftv1.CutoverTimeline
+	attempt   domain.Attempt
+	voidToken fence.VoidToken
+	timeline  cellshiftv1.CutoverTimeline
 	// hasSentSeal is true if the source is or may be sealed.
 	hasSentSeal bool
 }
@@ -134,6 +135,7 @@ func (cutover *Cutover) prepareAttempt(ctx context.Context) error {
 		Lease: cutover.JobLease, Progress: cutover.Progress, PauseTimeout: durationpb.New(cutover.Limits.getPauseTimeout(cutover.FreezeDelay + cutover.LockTimeout)),
 	})
 	cutover.attempt = domain.Attempt(response.GetAttempt())
+	cutover.voidToken = fence.NewVoidToken(cutover.Lease.Tenant, cutover.attempt)
 	return err
 }
 

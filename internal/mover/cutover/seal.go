@@ -88,7 +88,7 @@ func (cutover *Cutover) sealSource(ctx context.Context, signal fence.FreezeSigna
 		var sealing sync.WaitGroup
 		sealing.Go(func() {
 			sealErr = runStep("source-seal", new(float64), func() error {
-				return ledger.ClassifyError(frozen.Seal(ctx, cutover.TargetName, final.Round.GetSealSQL(cutover.Lease.Tenant, previous)))
+				return ledger.ClassifyError(frozen.Seal(ctx, cutover.TargetName, final.Round.GetSealSQL(cutover.Lease.Tenant, previous), cutover.voidToken.FormatSourceSQL()))
 			})
 		})
 		recordErr := runStep("drain-record", new(float64), func() error {
@@ -120,7 +120,8 @@ func (cutover *Cutover) freezeSource(ctx, drainContext context.Context, endDrain
 	var beginning sync.WaitGroup
 	beginning.Go(func() {
 		beginErr = runStep("begin", new(float64), func() error {
-			entry, err := fence.BeginAttempt(drainContext, cutover.Target, cutover.Lease, cutover.attempt, ledger.GetTargetEntrySQL(cutover.Lease.Tenant))
+			entry, err := fence.BeginAttempt(drainContext, cutover.Target, cutover.Lease, cutover.attempt,
+				cutover.voidToken.FormatTargetSQL(cutover.SourceName)+";"+ledger.GetTargetEntrySQL(cutover.Lease.Tenant))
 			previous = ledger.TargetEntry(entry)
 			return err
 		})

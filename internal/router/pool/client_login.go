@@ -35,7 +35,7 @@ func isLoginRefusal(err error) bool {
 		pgerrcode.InsufficientPrivilege, pgerrcode.ObjectNotInPrerequisiteState)
 }
 
-// logIn opens a backend, and records the server's decision. Another failure does not lift a refusal.
+// logIn opens a backend on the cell's own database, and records the server's decision. Another failure does not lift a refusal.
 func (p *Pool) logIn() (*Backend, error) {
 	backend, err := openBackend(p.ctx, p.target)
 	if isLoginRefusal(err) {
@@ -43,7 +43,14 @@ func (p *Pool) logIn() (*Backend, error) {
 	} else if last := p.login.last.Load(); err == nil || last == nil || last.refusal == nil {
 		p.login.last.Store(&loginResult{endTime: time.Now()})
 	}
-	return backend, err
+	if err != nil {
+		return nil, err
+	}
+	if err := backend.checkIdentity(p.catalog.group.Address); err != nil {
+		_ = backend.Close() // The check's error is the cause.
+		return nil, err
+	}
+	return backend, nil
 }
 
 // CheckClientLogin returns the primary's refusal of the role. Open backends outlive NOLOGIN, a new password or a

@@ -53,6 +53,8 @@ type Manager struct {
 	limits Limits
 	tls    TLSOptions
 	shares *shareClient
+	// tieBreaks has the tieBreakKey of each running query of BreakTie.
+	tieBreaks sync.Map
 
 	mutex  sync.RWMutex
 	groups map[groupKey]*Group

@@ -31,6 +31,9 @@ const (
 // ErrUnknownTenant reports that the authority has no route for a key.
 var ErrUnknownTenant = errors.New("tenant is not registered")
 
+// ErrPendingTenant means that a new tenant's key is claimed, and that the other cells have not been searched for it yet.
+var ErrPendingTenant = errors.New("the tenant's key is not confirmed yet")
+
 // AmbiguousTenantError reports that two cells have a root row with a key. Its text is the authority's.
 type AmbiguousTenantError struct{ message string }
 
@@ -42,7 +45,9 @@ var updateTime = promauto.NewGauge(prometheus.GaugeOpts{
 
 // Cell is an immutable address. The cache replaces the pointer when the address changes.
 type Cell struct {
-	Name     domain.CellName
+	Name domain.CellName
+	// ID is empty if it is unknown.
+	ID       string
 	Hosts    []string
 	Database string
 }
@@ -145,6 +150,8 @@ func (c *Cache) startLookup(ctx context.Context, key domain.TenantKey) <-chan si
 			return nil, ErrUnknownTenant
 		} else if refusal, ok := errors.AsType[*connect.Error](err); ok && code == connect.CodeFailedPrecondition {
 			return nil, &AmbiguousTenantError{message: refusal.Message()}
+		} else if code == connect.CodeAborted {
+			return nil, ErrPendingTenant
 		} else if err != nil {
 			return nil, fmt.Errorf("get route: %w", err)
 		}
@@ -246,8 +253,8 @@ func (c *Cache) updateCells(addresses []*cellshiftv1.CellAddress, removed []stri
 	}
 	for _, address := range addresses {
 		name := domain.CellName(address.GetName())
-		if old := cells[name]; old == nil || old.Database != address.GetDatabase() || !slices.Equal(old.Hosts, address.GetHosts()) {
-			cells[name] = &Cell{Name: name, Hosts: address.GetHosts(), Database: address.GetDatabase()}
+		if old := cells[name]; old == nil || old.ID != address.GetId() || old.Database != address.GetDatabase() || !slices.Equal(old.Hosts, address.GetHosts()) {
+			cells[name] = &Cell{Name: name, ID: address.GetId(), Hosts: address.GetHosts(), Database: address.GetDatabase()}
 		}
 	}
 	c.cells.Store(&cells)

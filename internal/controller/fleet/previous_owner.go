@@ -1,0 +1,64 @@
+package fleet
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+// oldCopy is a former owner's copy of a tenant.
+type oldCopy struct {
+	cell string
+	row  fence.Status
+	// departedEpoch is the last epoch at which cell owned the tenant.
+	departedEpoch int64
+}
+
+// findLatestOldCopy asks the cells for the unpurged copy that the tenant has left last. The result has no cell if there is none.
+// After an error it covers only the cells that have answered.
+func (f *Fleet) findLatestOldCopy(ctx context.Context, tenant authority.Tenant) (latest oldCopy, err error) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	err = f.useReadyCells(ctx, func(s session) error {
+		row, err := fence.GetStatus(ctx, s, tenant.Key)
+		if err != nil || s.name == tenant.GetCell() || isOwning(row) || !row.HasRetainedRows {
+			return err
+		}
+		history, err := fence.ReadCopyHistory(ctx, s.Conn, tenant.Key)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if history.PurgedEpoch <= history.DepartedEpoch && int64(history.DepartedEpoch) > latest.departedEpoch {
+			latest = oldCopy{cell: s.name, row: row, departedEpoch: int64(history.DepartedEpoch)}
+		}
+		return err
+	})
+	return latest, err
+}
+
+// RecoverPreviousOwner reads the previous owner from the cells, if the authority has adopted the route without it.
+func (f *Fleet) RecoverPreviousOwner(ctx context.Context, tenant authority.Tenant) error {
+	if tenant.FindArrival().GetPreviousCell() != "" || len(tenant.GetRetainedCells()) == 0 {
+		return nil
+	}
+	latest, _ := f.findLatestOldCopy(ctx, tenant) // Only one cell can have left at the epoch before the arrival, so a silent one changes nothing.
+	_, err := f.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error {
+		tenant.RecordPreviousOwner(latest.departedEpoch+1, latest.cell)
+		return nil
+	})
+	return err
+}
+
+// selectCopyToPromote returns the previous owner's copy, or the latest one if the authority knows of none. row is set only then.
+func (f *Fleet) selectCopyToPromote(ctx context.Context, tenant authority.Tenant) (oldCopy, error) {
+	if previous, err := tenant.FindRevertTarget(); err == nil {
+		return oldCopy{cell: previous, departedEpoch: tenant.FindArrival().GetEpoch() - 1}, nil
+	}
+	latest, err := f.findLatestOldCopy(ctx, tenant)
+	if err == nil && latest.cell == "" {
+		err = authority.NewError(authority.ErrInvalidState, "no registered cell has a complete old copy of tenant %q", tenant.Key)
+	}
+	return latest, err
+}
