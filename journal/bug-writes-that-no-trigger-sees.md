@@ -5,6 +5,7 @@
 | How it showed | Cause | Script |
 |---|---|---|
 | 390 calls succeeded, and 386 rows existed. | The sealed sequence raised 2200H before any trigger, and `WHEN OTHERS` discarded it. | `core/exception-handler-hides-sealed-sequence` |
+| The same with `nextval` in a column's default, found by the check of recovery. | The function's text did not show the call. Any handler that can catch 2200H now counts as one, unless its function is `IMMUTABLE`. | `operator/exception-handler-hides-sealed-sequence-of-default` |
 | Nine attempts were aborted after the seal. | A transaction that had only called `nextval` was no writer, so nothing held or cancelled it. | `histories/early-nextval-prevents-cutover` |
 | A client's refresh succeeded, and its next read had the old content. | The refresh committed on the old cell. | `core/view-refresh-commits-on-old-cell` |
 

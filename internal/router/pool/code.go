@@ -156,6 +156,10 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 			summary.listedNames = append(summary.listedNames, text)
 		case "sql", "plpgsql":
 			scanned := sqlscan.ScanCode(text)
+			if row[3] == "t" {
+				// An immutable function, such as a cast with a handler, inserts no row.
+				scanned.Flags &^= sqlscan.FlagWritesUnfenced
+			}
 			summary.addScannedCode(scanned)
 			summary.hasDateConstant = summary.hasDateConstant || name != "" && dateConstantPattern.MatchString(text)
 			ownEffects[name] = ownEffects[name].Merge(newCallEffects(text, scanned))

@@ -59,6 +59,9 @@ func (s *Statement) scanCodeToken(previous, current token, tokens *lexer) {
 		s.Flags |= FlagNotifies
 	case isFirst && current.isWord("refresh"):
 		s.Flags |= FlagWritesUnfenced
+	case previous.isAnyWord("when", "or") && current.isAnyWord("others", "data_exception", "sequence_generator_limit_exceeded", "sqlstate"):
+		// This handler can discard the error of a sealed sequence, which a default raises before any trigger.
+		s.Flags |= FlagWritesUnfenced
 	case isFirst && current.isWord("discard"):
 		s.Flags |= FlagChangesSettings
 	case isFirst && current.isAnyWord("set", "reset"):

@@ -97,7 +97,7 @@ const (
 	FlagPreparesTransaction
 	// FlagEndsPrepared marks COMMIT PREPARED and ROLLBACK PREPARED.
 	FlagEndsPrepared
-	// FlagWritesUnfenced marks a change that no trigger sees and a cutover must wait for: nextval, setval or REFRESH.
+	// FlagWritesUnfenced marks a change that no trigger sees and a cutover must wait for: nextval, setval, REFRESH, or code that can catch the error of a sealed sequence.
 	FlagWritesUnfenced
 	// FlagComputesSettingName marks a set_config, also for the transaction only, whose first argument is neither a constant nor a parameter.
 	FlagComputesSettingName
