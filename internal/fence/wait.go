@@ -87,12 +87,9 @@ func waitForTransactions(ctx context.Context, conn *pgx.Conn, source, predicate 
 	})
 }
 
-// WaitForSnapshots returns when every transaction or procedure that is now open in this database has ended,
+// WaitForSnapshots returns when every transaction that is now open in this database has ended,
 // except Cellshift's own and pg_dump's. report is as for WaitForWriters.
 func WaitForSnapshots(ctx context.Context, conn *pgx.Conn, report func(description string)) error {
-	if err := WaitForProcedures(ctx, conn, report); err != nil {
-		return err
-	}
 	return waitForTransactions(ctx, conn, openTransactions, isApplicationSQL, report)
 }
 

@@ -169,7 +169,7 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 	job.status.SetWaitingFor("")
 	if deletesRows {
 		if hasRetainedRows {
-			if err := target.WaitForOldReaders(ctx, job.status.SetWaitingFor); err != nil {
+			if err := target.WaitForOldReaders(ctx, job.lease.Tenant, job.status.SetWaitingFor); err != nil {
 				return err
 			}
 			if err := fence.RecordPurge(ctx, target.Control, job.lease); err != nil {

@@ -1,9 +1,12 @@
 package router
 
-import "github.com/cellshift/cellshift/internal/router/sqlscan"
+import (
+	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
+)
 
 // lockingReadClassSQL is the first key of the advisory lock of cellshift.admit_locking_read.
-const lockingReadClassSQL = "'1129533516'::pg_catalog.oid"
+const lockingReadClassSQL = pool.RouterLockClassSQL
 
 // findFreezeGuard returns the template of a guard that makes a freeze wait for a transaction that has not written yet. It yields no row, and must follow
 // the transaction's guard. It is empty unless the tenant is moving, and info is a COPY FROM, writes past the fence, or can take row locks that a later request relies on.

@@ -32,7 +32,14 @@ const (
 
 	// sessionGuardSQL runs in its own transaction, so its settings have session scope.
 	sessionGuardSQL = "SELECT " + admitSQL + `, pg_catalog.set_config('` + sqlscan.TenantSetting + `', @key, false),
-		pg_catalog.set_config('cellshift.checked_tenant', @key, false), pg_catalog.set_config('cellshift.max_wait_ms', @max_wait::pg_catalog.text, false)`
+		pg_catalog.set_config('cellshift.checked_tenant', @key, false), pg_catalog.set_config('cellshift.max_wait_ms', @max_wait::pg_catalog.text, false), ` + procedureLockSQL
+	// procedureLockSQL shows the movers whose statement the backend runs, also after a commit. It replaces the lock of the previous such statement.
+	procedureLockSQL = `(SELECT pg_catalog.pg_advisory_lock_shared(class_bits OPERATOR(pg_catalog.|) pg_catalog.hashtext(@key)::pg_catalog.oid::pg_catalog.int8)
+		FROM pg_catalog.int8shl(` + lockingReadClassSQL + `::pg_catalog.int8, 32) AS class_bits, LATERAL (
+			SELECT pg_catalog.count(pg_catalog.pg_advisory_unlock_shared(class_bits OPERATOR(pg_catalog.|) objid::pg_catalog.int8)) AS released_count FROM pg_catalog.pg_lock_status()
+			WHERE locktype OPERATOR(pg_catalog.=) 'advisory' AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
+				AND classid OPERATOR(pg_catalog.=) ` + lockingReadClassSQL + ` AND objsubid OPERATOR(pg_catalog.=) 1
+		) AS previous WHERE released_count IS NOT NULL)`
 )
 
 // guardForm selects a guard's text. The zero value is the full check.

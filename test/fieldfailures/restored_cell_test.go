@@ -113,6 +113,7 @@ func TestRestartAndFailoverNeedNoController(t *testing.T) {
 	f.requireRefusedSQL(source, "SET LOCAL cellshift.max_wait_ms = 0;"+incrementSQL)
 	_, err := group.Promote(t.Context())
 	require.NoError(t, err)
+	f.requireRows(source, firstCounter, "(1)")
 	setCounter("local", 2)
 	f.requireRefusedSQL(source, "SELECT cellshift.check_owner('1', 0)")
 	f.requireRows(source, firstCounter, "(2)")

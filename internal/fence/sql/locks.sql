@@ -5,7 +5,7 @@
 --   Seed 4                  'cellshift installation' (fence), 'replication slot' (mover/changelog) and 'cellshift global replicator' (global)
 --   A key's digest          The claim of a parent key (claims.sql)
 --   0x63656c6c5f736571      The sequence shares (idrange)
---   Class 1129533516        A tenant's locking reads (router_waits.sql)
+--   Class 1129533516        A tenant's locking reads (router_waits.sql), and as the high half of one key its procedures (router/guard_sql.go)
 --   Class 1129533505        A tenant's expected activation (router_waits.sql)
 --   Class of hashtext('cellshift controller')   A controller's installation (controller/fleet)
 

@@ -90,8 +90,11 @@ func (endpoint *Endpoint) WatchCatalog(ctx context.Context) error {
 
 // WaitForOldReaders must precede the deletion of a former owner's rows: a transaction that
 // began before the seal may still be reading them, with or without the read guard.
-func (endpoint *Endpoint) WaitForOldReaders(ctx context.Context, setWaitingFor func(description string)) error {
+func (endpoint *Endpoint) WaitForOldReaders(ctx context.Context, tenant domain.TenantKey, setWaitingFor func(description string)) error {
 	defer setWaitingFor("")
+	if err := fence.WaitForProcedures(ctx, endpoint.Control, tenant, endpoint.NewOldReaderReport(setWaitingFor)); err != nil {
+		return err
+	}
 	return fence.WaitForSnapshots(ctx, endpoint.Control, endpoint.NewOldReaderReport(setWaitingFor))
 }
 

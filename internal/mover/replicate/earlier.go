@@ -22,7 +22,7 @@ func (run *run) waitForEarlierTransactions(ctx context.Context, hasRetainedRows 
 		err = run.waitForUnloggedWriters(ctx)
 	}
 	if err == nil && hasRetainedRows {
-		err = fence.WaitForProcedures(ctx, target.Control, target.NewOldReaderReport(run.Status.SetWaitingFor))
+		err = fence.WaitForProcedures(ctx, target.Control, run.Lease.Tenant, target.NewOldReaderReport(run.Status.SetWaitingFor))
 	}
 	if err == nil && hasRetainedRows {
 		err = fence.WaitForTenantReaders(ctx, target.Control, run.Lease, target.NewOldReaderReport(run.Status.SetWaitingFor))

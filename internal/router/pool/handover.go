@@ -18,11 +18,15 @@ const (
 		OR pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.<>) 0 AND cellshift.has_temporary_objects()
 		OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statement() WHERE from_sql)
 		OR ` + advisoryLockSQL
-	advisoryLockSQL = `EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE locktype OPERATOR(pg_catalog.=) 'advisory' AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid())`
+	advisoryLockSQL = `EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE locktype OPERATOR(pg_catalog.=) 'advisory' AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
+		AND classid OPERATOR(pg_catalog.<>) ` + RouterLockClassSQL + `)`
 
 	// checkPosition is the number of statements of a hand-over up to and including its check.
 	checkPosition = 2
 )
+
+// RouterLockClassSQL is the class of the advisory locks that a router takes, which are no state of its client.
+const RouterLockClassSQL = "'1129533516'::pg_catalog.oid"
 
 // ErrHandOverRefused reports that a backend could not pass to its new client, which should ask for another.
 var ErrHandOverRefused = errors.New("the backend has state of its previous client")

@@ -1,0 +1,36 @@
+package router_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+func TestMoverWaitsOnlyForTheTenantsProcedure(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	admin := f.admins[0]
+	f.executeSQL(admin, `CREATE PROCEDURE public.pass_two_locks() LANGUAGE plpgsql AS $$
+		BEGIN PERFORM pg_advisory_xact_lock(1); COMMIT; PERFORM pg_advisory_xact_lock(2); END $$`)
+	// The only backend passes from one tenant's procedure to the other's.
+	f.executeSQL(f.connectClient("app@2"), "CALL public.pass_two_locks()")
+	f.executeSQL(admin, "SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+	result := f.startSQL(f.connectClient("app@1"), "CALL public.pass_two_locks()")
+	f.waitForActivity(0, "wait_event = 'advisory'")
+
+	require.NoError(t, fence.WaitForProcedures(f.ctx, admin, "2", func(description string) { require.Fail(t, "unexpected wait", description) }))
+	releasedCount := 0
+	require.NoError(t, fence.WaitForProcedures(f.ctx, admin, "1", func(string) {
+		if releasedCount < 2 {
+			releasedCount++
+			f.executeSQL(admin, fmt.Sprintf("SELECT pg_advisory_unlock(%d)", releasedCount))
+		}
+		if releasedCount == 1 {
+			f.waitForActivity(0, "pid IN (SELECT pid FROM cellshift.advisory_lock WHERE key = 2 AND NOT granted)")
+		}
+	}))
+	require.Equal(t, 2, releasedCount)
+	require.NoError(t, <-result)
+}
