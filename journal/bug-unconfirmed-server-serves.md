@@ -32,5 +32,5 @@ A restored dump still refuses routers too, since its rows may be incomplete. On 
 - A router cannot ask a cell that was added after it was cut off.
 - A standby that the DSN omits believes that it streams until `wal_receiver_timeout`, and no cutover waits for a cascading one.
 
-**Tests.** Under test/bugs: `administration/files-restored-in-place-*`, and in `documented`: `volume-snapshot-*`, `unlisted-standby-*`, `delayed-standby-*`, `chown-and-restart-*`.
+**Tests.** Under test/bugs: `administration/files-restored-in-place-*`, `operator/restored-cell-accepts-write-*`, and in `documented`: `volume-snapshot-*`, `unlisted-standby-*`, `delayed-standby-*`, `chown-and-restart-*`.
 `TestWriteThatWaitsForAConfirmationMeetsItsSeal`, `TestUnconfirmedServerIsNotUsedWhileAnotherCellIsSilent`, `TestStandbyOfAManagedCellServesOnlyWhatItHasReceived`.

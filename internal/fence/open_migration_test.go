@@ -42,3 +42,18 @@ func TestMigrationCannotTransferRowsOfFencedCopy(t *testing.T) {
 	}
 	f.execute(migrator, "UPDATE note SET project_id = 11 WHERE id = 100; UPDATE project SET id = 12 WHERE id = 11")
 }
+
+func TestMigrationCannotTransferRowsAcrossPartitions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE entry (id int, org_id bigint, n int) PARTITION BY LIST (org_id);
+		CREATE TABLE entry_1 PARTITION OF entry FOR VALUES IN (1); CREATE TABLE entry_other PARTITION OF entry DEFAULT;
+		INSERT INTO entry VALUES (1, 1), (2, 2), (3, NULL)`, "")
+	f.moveAway()
+	require.NoError(t, fence.SetMigration(f.ctx, f.admin, "run"))
+	for _, sql := range []string{"UPDATE entry SET org_id = 1 WHERE id = 2", "UPDATE entry SET org_id = 1 WHERE id = 3", "UPDATE entry SET org_id = 2 WHERE id = 1"} {
+		require.ErrorContains(t, f.try(f.connectApp("SET cellshift.migration = 'run'"), sql), "has only a copy of tenant 1", sql)
+	}
+	for _, sql := range []string{"UPDATE entry SET n = 1", "INSERT INTO entry VALUES (4, 1)", "DELETE FROM entry WHERE id = 4", "UPDATE entry SET org_id = 2 WHERE id = 3"} {
+		f.execute(f.connectApp("SET cellshift.migration = 'run'"), sql)
+	}
+}

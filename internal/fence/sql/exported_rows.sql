@@ -16,7 +16,8 @@ BEGIN
     IF current_state = 'exporting' THEN
         RETURN NULL;
     ELSIF current_state = 'active' THEN
-        RETURN true;
+        -- To a migration a fenced copy is active too, and only guard_change refuses a transfer.
+        RETURN (current_setting('cellshift.migration', true) <> '') IS NOT TRUE;
     ELSIF current_state IS NOT NULL AND (current_setting('cellshift.nested_row', true) <> '') IS NOT TRUE THEN
         PERFORM cellshift.raise_refusal(tenant_key, current_state);
     END IF;

@@ -20,6 +20,12 @@ BEGIN
     RETURN true;
 END $$;
 
+-- An UPDATE that changes a row's partition fires the triggers of a DELETE and an INSERT, of which the filter can accept one. Only the statistics
+-- show both. They also count the session's other writes of about the last second, so this can be true without such an UPDATE.
+CREATE OR REPLACE FUNCTION cellshift.may_have_changed_partitions(root oid) RETURNS boolean
+LANGUAGE sql RETURN NOT current_setting('track_counts')::boolean OR (
+    SELECT bool_or(pg_stat_get_xact_tuples_inserted(relid) > 0) AND bool_or(pg_stat_get_xact_tuples_deleted(relid) > 0) FROM pg_partition_tree(root));
+
 -- Refuses a migration's UPDATE that gives a row to a fenced copy, or takes one from it. The tenant's owner lacks the
 -- former, so a mover would delete it, and the latter would be on two cells.
 CREATE OR REPLACE FUNCTION cellshift.refuse_migrated_transfer(root regclass, old_owner text, old_is_dangling boolean, new_owner text) RETURNS void
@@ -33,5 +39,6 @@ BEGIN
     END IF;
     RAISE EXCEPTION 'this migration changes the tenant of a row of table % from % to %, but this cell has only a copy of tenant %',
         root, coalesce(old_owner, 'none'), coalesce(new_owner, 'none'), tenant_key USING ERRCODE = 'object_not_in_prerequisite_state',
-        HINT = 'Run the migration when the cell has no copy of that tenant. Rows that are to become the tenant''s must be on the cell that owns it.';
+        HINT = 'Run the migration when the cell has no copy of that tenant. Rows that are to become the tenant''s must be on the cell that owns it. '
+            || 'In a partitioned table, any change of partition, or a DELETE beside an INSERT, counts as such a change.';
 END $$;
