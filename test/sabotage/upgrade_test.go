@@ -41,7 +41,8 @@ func TestMovesOfFormatVersion2AreAudited(t *testing.T) {
 	f.Restart(moverName)
 	complete.waitForCondition(targetCell, "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'cellshift.earlier_transaction'::regclass AND NOT granted")
 	// The upgrade can replace a trigger function after the mover has read the catalog. That explains no difference.
-	pgtest.Exec(t, f.GetAdminDSN(sourceCell), `DO $$ BEGIN EXECUTE format('ALTER FUNCTION %s COST 101',
+	pgtest.Exec(t, f.GetAdminDSN(sourceCell), `SELECT pg_advisory_xact_lock(hashtextextended('cellshift installation', 4));
+		DO $$ BEGIN EXECUTE format('ALTER FUNCTION %s COST 101',
 		(SELECT tgfoid::regprocedure FROM pg_trigger WHERE tgrelid = 'notes'::regclass AND tgname LIKE 'cellshift_fence%' LIMIT 1)); END $$`)
 	updateNotes(2)
 	require.NoError(t, blocker.Close(t.Context()))
