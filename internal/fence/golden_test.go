@@ -69,6 +69,7 @@ func TestGeneratedFunctionsEqualGoldenFiles(t *testing.T) {
 		require.NotEmpty(t, sources, table)
 		actual := digestPattern.ReplaceAllString(strings.Join(sources, "\n"), "${1}HASH")
 		actual = regexp.MustCompile(`(\D)`+f.queryText(f.admin, "'"+table+"'::regclass::oid")+`\b`).ReplaceAllString(actual, "${1}OID")
+		actual = regexp.MustCompile(`/\* types [\d ]+\*/`).ReplaceAllString(actual, "/* types OID */")
 		path := filepath.Join("testdata", "golden", table+".sql")
 		if *updatesGoldenFiles {
 			require.NoError(t, os.WriteFile(path, []byte(actual), 0o644))
