@@ -67,6 +67,7 @@ type run struct {
 	isTenantBusy atomic.Bool
 	// definitions is written by gates on the round loop, and read by the attempt that follows them.
 	definitions definitionState
+	refreshHold refreshHold
 	// assignmentWait belongs to the round loop.
 	assignmentWait assignment.Wait
 	// pairRequests asks the round loop for the snapshots of its next complete round.
@@ -86,6 +87,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		Replication: replication, specification: specification, source: connections.Source, target: connections.Target,
 		reader: connections.Reader, backlog: backlog, throttle: connections.Throttle,
 		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), startedAt: time.Now(),
+		refreshHold: refreshHold{requests: make(chan []string, 1)},
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -112,6 +114,10 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		}
 		group.Go(func() error {
 			run.prepareSequencesEarly(ctx)
+			return nil
+		})
+		group.Go(func() error {
+			run.serveRefreshHolds(ctx)
 			return nil
 		})
 		group.Go(func() error { return run.copyChunks(ctx) })

@@ -1,0 +1,103 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+const (
+	// A hold starts when the source's refreshes have outdated minOutdatedCount observations, and at most maxRefreshHoldCount times in a run.
+	minOutdatedCount, maxRefreshHoldCount = 2, 3
+	// refreshHoldTimeout limits the time of a hold in which the target refreshes no view.
+	refreshHoldTimeout      = 30 * time.Second
+	refreshHoldPollInterval = 20 * time.Millisecond
+	// The lock timeout is below the default deadlock_timeout, so that a deadlock ends the hold's request and not a refresh.
+	beginRefreshHoldSQL = "SET LOCAL lock_timeout = '500ms'; SET LOCAL idle_in_transaction_session_timeout = '2s'"
+	// isBlockingReadersSQL is true if a request that queues readers behind it waits for one of this session's views.
+	isBlockingReadersSQL = `SELECT EXISTS (SELECT FROM pg_locks AS waiter JOIN pg_locks AS held USING (database, relation)
+		WHERE held.pid = pg_backend_pid() AND held.mode = 'RowShareLock' AND NOT waiter.granted AND waiter.mode = 'AccessExclusiveLock')`
+)
+
+// refreshHold delays the source's concurrent refreshes of materialized views, so that the target's can catch up with them. It delays no reader.
+type refreshHold struct {
+	// requests has capacity 1, and takes the names of the views.
+	requests           chan []string
+	isTargetRefreshing atomic.Bool
+	// outdatedCount belongs to the round loop.
+	outdatedCount int
+}
+
+// recordOutdatedViews requests a hold of viewNames if the source keeps refreshing them.
+func (hold *refreshHold) recordOutdatedViews(viewNames []string) {
+	hold.outdatedCount++
+	if hold.outdatedCount >= minOutdatedCount {
+		select {
+		case hold.requests <- viewNames:
+		default:
+		}
+	}
+}
+
+// serveRefreshHolds returns when ctx ends, or after the last hold. Safety does not depend on a hold, so its error ends no run.
+func (run *run) serveRefreshHolds(ctx context.Context) {
+	for range maxRefreshHoldCount {
+		select {
+		case <-ctx.Done():
+			return
+		case viewNames := <-run.refreshHold.requests:
+			run.Logger.Info("holding the source's refreshes", "views", viewNames)
+			err := run.source.Snapshots.Use(ctx, func(conn *pgx.Conn) error { return run.refreshHold.holdViews(ctx, conn, viewNames) })
+			if ctx.Err() == nil {
+				run.Logger.Warn("the hold of the source's refreshes has ended before a cutover", "error", err)
+			}
+		}
+		select {
+		case <-run.refreshHold.requests: // It preceded the hold's locks.
+		default:
+		}
+	}
+}
+
+// holdViews returns only with an error.
+func (hold *refreshHold) holdViews(ctx context.Context, conn *pgx.Conn, viewNames []string) error {
+	for deadline := time.Now().Add(refreshHoldTimeout); ; {
+		err := pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) error {
+			_, err := transaction.Exec(ctx, beginRefreshHoldSQL)
+			for index := 0; index < len(viewNames) && err == nil; index++ {
+				// LOCK does not accept a materialized view. Parsing this query takes a ROW SHARE lock until the end of the transaction.
+				_, err = conn.PgConn().Prepare(ctx, "", "SELECT FROM "+viewNames[index]+" FOR SHARE", nil)
+			}
+			if err != nil {
+				return err
+			}
+			return hold.waitForHoldEnd(ctx, conn)
+		})
+		if !pg.HasCode(err, pgerrcode.LockNotAvailable) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (hold *refreshHold) waitForHoldEnd(ctx context.Context, conn *pgx.Conn) error {
+	for deadline := time.Now().Add(refreshHoldTimeout); time.Now().Before(deadline); {
+		var isBlockingReaders bool
+		if err := errors.Join(pg.Sleep(ctx, refreshHoldPollInterval), conn.QueryRow(ctx, isBlockingReadersSQL).Scan(&isBlockingReaders)); err != nil {
+			return err
+		}
+		if isBlockingReaders {
+			return errors.New("a migration, or a refresh that is not concurrent, waits for a view")
+		}
+		if hold.isTargetRefreshing.Load() {
+			deadline = time.Now().Add(refreshHoldTimeout)
+		}
+	}
+	return fmt.Errorf("timeout after %s", refreshHoldTimeout)
+}
