@@ -18,4 +18,5 @@ may be full; the function uses the exit status instead. Cellshift does not set `
 **Cost.** Cells with PostgreSQL's default settings need one more `ALTER SYSTEM`. Each move starts three processes on the target, and a large one six a second; I have not measured that.
 Free pages inside the target's tables do not count as space.
 
-**Remainder.** The server applies its limit only at a checkpoint. A budget that is lowered during a move is not compared with it again. A volume that something else keeps filling can still stop a controller.
+**Remainder.** The controllers check a slot every 200 ms, so a cell that writes more than a tenth of the budget in that time overshoots it: I measured 8.2 MiB for a budget of 8 at 5 MB/s.
+The server applies its limit only at a checkpoint. A budget that is lowered during a move is not compared with it again. A volume that something else keeps filling can still stop a controller.

@@ -29,7 +29,11 @@ func TestSourceStaysWithinTheWALBudgetWhileTheTargetIsDown(t *testing.T) {
 	for name, killsMovers := range map[string]bool{"movers-alive": false, "movers-dead": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			budget := selectSize[int64](8<<20, 128<<20)
+			budget, budgetCount := selectSize[int64](8<<20, 128<<20), int64(outageBudgetCount)
+			if *testcluster.ChecksTimeLimits && !*isLong {
+				// The controllers drop a slot at 90% of the budget, so the rest must hold the WAL of the time between two checks.
+				budget, budgetCount = 128<<20, 2
+			}
 			e := newEnvironment(t, environmentOptions{cluster: []testcluster.Option{testcluster.WithSetting("max_slot_wal_keep_size", fmt.Sprint(2*budget>>20, "MB"))}})
 			clients := e.startTraffic(selectSize(100.0, 1000.0))
 			epoch := e.prepareMove(&cellshiftv1.Limits{WalBudgetBytes: budget})
@@ -40,7 +44,7 @@ func TestSourceStaysWithinTheWALBudgetWhileTheTargetIsDown(t *testing.T) {
 			}
 
 			outageStart := time.Now()
-			maxRetained := e.writeWAL(outageBudgetCount*budget, budget)
+			maxRetained := e.writeWAL(budgetCount*budget, budget)
 			outageEnd := time.Now()
 			e.waitForService(clients)
 			e.StartAll()

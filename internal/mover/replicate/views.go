@@ -47,6 +47,9 @@ func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
 		versions[view.Name] = view.Version
 	}
 	if !maps.Equal(versions, state.observed) {
+		if state.observed != nil {
+			run.refreshHold.recordOutdatedViews(slices.Sorted(maps.Keys(versions)))
+		}
 		*state = viewState{observed: versions, observedAt: time.Now(), refreshed: unpopulated, written: map[string]schemadiff.Version{}, blocking: state.blocking}
 	}
 	for _, view := range views {
@@ -62,7 +65,9 @@ func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
 		run.Status.SetWaitingFor(description)
 		version, err := schemadiff.Version(""), schemadiff.ErrBlockingRefresh
 		if view.IsConcurrent() || !slices.Contains(state.blocking, view.Name) {
+			run.refreshHold.isTargetRefreshing.Store(true)
 			version, err = view.Refresh(ctx, run.target.Snapshots, run.Lease.Tenant)
+			run.refreshHold.isTargetRefreshing.Store(false)
 		}
 		if errors.Is(err, schemadiff.ErrBlockingRefresh) {
 			state.blocking = sliceutil.AppendDistinct(state.blocking, view.Name)
