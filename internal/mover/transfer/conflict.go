@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/assignment"
-	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -63,7 +61,7 @@ func (applier *Applier) insertStagedRows(ctx context.Context, source, target *pg
 			evictedKeys = append(evictedKeys, keys...)
 			// A row of the tenant that has committed since the DELETE fails the INSERT, which is retried.
 			if err := table.checkCollision(ctx, target, index, conflicts); err != nil {
-				return table.classifyCollision(ctx, source, target, conflicts, err)
+				return err
 			}
 		}
 		_, err = target.Exec(ctx, table.getInsertSQL(table.Target.Name.Quote(), "SELECT "+JoinColumns(table.copyColumns, tenancy.Column.Quote)+" FROM "+staging))
@@ -145,26 +143,6 @@ func (table *Table) checkCollision(ctx context.Context, target *pgx.Conn, index 
 	}
 	return &collisionError{ownerSQL: pg.QuoteLiteral(owner), error: fmt.Errorf("%w: collision on constraint %s of %s: (%s) = %s belongs to a row on the target that is not the tenant's; %s",
 		ErrUnmovable, index.Name, table.GetName(), expressions, value, remedy)}
-}
-
-// classifyCollision replaces an error of checkCollision with a BlockedError if other moves from the same source will replace the conflicting rows.
-func (table *Table) classifyCollision(ctx context.Context, source, target *pgx.Conn, conflicts conflictSet, collision error) error {
-	side := table.Target
-	if !errors.Is(collision, ErrUnmovable) || side.Kind != tenancy.KindOwned || side.IsAssigned {
-		return collision
-	}
-	others, err := fence.ListCoReplicatedTenants(ctx, source, target, side.Tenant)
-	if err != nil || len(others) == 0 {
-		return cmp.Or(err, collision)
-	}
-	var other *domain.TenantKey
-	if err := target.QueryRow(ctx, fmt.Sprintf(`SELECT CASE WHEN bool_and(coalesce(owner = ANY (%s), false)) THEN min(owner) END
-		FROM (SELECT %s COLLATE "C" AS owner %s AND (%s) IS NOT TRUE) conflicts`, pg.QuoteArray(others), side.GetOwnerExpression(Alias), conflicts.fromSQL, side.getImportedPredicate()),
-		pgx.QueryExecModeExec).Scan(&other); err != nil || other == nil {
-		return cmp.Or(err, collision)
-	}
-	return &BlockedError{Cause: fmt.Errorf("the target's copy of tenant %q has an outdated row of %s with a unique value of this tenant: "+
-		"that tenant's replication must catch up; resume its move if it is paused, or abort or purge it", *other, table.GetName())}
 }
 
 // recheckDeferrableIndexes does, after the INSERT, the check that the replica role skips.

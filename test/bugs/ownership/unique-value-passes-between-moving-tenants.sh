@@ -10,7 +10,7 @@ start_ready_move
 cellshift move pause 1 >/dev/null && sleep 2 || exit
 run_on_source "UPDATE proj SET path = 'z' WHERE id = 1" "UPDATE proj SET path = 'a' WHERE id = 3" || exit
 cellshift move start 2 --to cell-2 >/dev/null || exit
-is_waiting() { get_move_field waiting_for 2 | grep -q 'outdated row'; }
+is_waiting() { get_move_field waiting_for 2 | grep -q 'has passed to this tenant'; }
 wait_until 60 is_waiting || record_failure "the move of tenant 2 does not wait: $(get_move_field phase 2) $(get_move_field error 2)"
 cellshift move resume 1 >/dev/null || exit
 run_cutover
