@@ -19,6 +19,8 @@ type boundaryTemplates struct {
 	CrossingColumns string `json:"crossing_columns,omitempty"`
 	// ReferencedOwners is an array with the owner of each row that the row names through a result of ListCrossingReferences.
 	ReferencedOwners string `json:"referenced_owners,omitempty"`
+	// DisplacedOwners is the result of Table.GetDisplacedOwnersTemplate.
+	DisplacedOwners string `json:"displaced_owners,omitempty"`
 	// NeedsOwner is the result of Table.GetNeedsOwnerPredicate.
 	NeedsOwner string `json:"needs_owner,omitempty"`
 	// HasUndeclaredType is the result of Table.GetUndeclaredTypePredicate.
@@ -45,7 +47,11 @@ func (definition *tableDefinition) addBoundary(table *tenancy.Table) {
 	for _, reference := range tenancy.ListCrossingReferences(table.ReferencedBy) {
 		columns = append(columns, reference.ParentColumns...)
 	}
+	for _, link := range table.ListDisplacingLinks() {
+		definition.Referenced = appendAncestors(sliceutil.AppendDistinct(definition.Referenced, link.Child.OID), link.Child)
+	}
 	if table.Kind == tenancy.KindOwned {
+		templates.DisplacedOwners = compile(table.GetDisplacedOwnersTemplate())
 		templates.NeedsOwner, templates.HasUndeclaredType = compile(table.GetNeedsOwnerPredicate(rowAlias)), compile(table.GetUndeclaredTypePredicate(rowAlias))
 	}
 	definition.addColumns(slices.Concat(columns, table.ListExemptionColumns())...)

@@ -95,3 +95,26 @@ func TestRecordStandsForItsTableAfterAChangeOfKey(t *testing.T) {
 	require.Nil(t, writes[0].Key)
 	require.ErrorIs(t, fence.DeleteBoundaryWrites(f.ctx, f.admin, fence.Lease{Tenant: "1", Epoch: 1, Generation: 99}, writes), fence.ErrSuperseded)
 }
+
+func TestNewKeyCannotTakeARowOfAnOldCopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE remark (note_id bigint, org_id bigint); INSERT INTO remark VALUES (500, 1), (501, 2)",
+		"  remark: {any_of: [{parent: {column: note_id, table: note}}, {column: org_id}]}")
+	f.moveAway()
+	for _, migration := range []string{"SELECT", "DROP EVENT TRIGGER cellshift_ddl_command_end; ALTER TABLE remark RENAME note_id TO memo_id"} {
+		f.execute(f.admin, migration)
+		f.execute(f.app, "INSERT INTO note VALUES (501, 20), (502, 20)")
+		require.ErrorContains(t, f.try(f.app, "INSERT INTO note VALUES (500, 20)"), "reserved for tenant 1")
+		require.ErrorContains(t, f.try(f.app, "UPDATE note SET id = 500 WHERE id = 502"), "reserved for tenant 1")
+		f.execute(f.app, "DELETE FROM note WHERE id > 500")
+	}
+}
+
+func TestRowMayNameAParentThatItsTransactionHasDeleted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE history (note_id int); INSERT INTO note SELECT generate_series(1000, 4000), 20",
+		"  history: {parent: {column: note_id, table: note}}")
+	f.moveAway()
+	f.execute(f.app, "WITH deleted AS (DELETE FROM note WHERE id > 1001 RETURNING id) INSERT INTO history SELECT id FROM deleted")
+	f.requireRefused(fence.StateForeign, "INSERT INTO history VALUES (1002)", "DELETE FROM note WHERE id = 1000; INSERT INTO history VALUES (1000), (999)")
+}

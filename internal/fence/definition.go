@@ -94,6 +94,8 @@ type expressionTemplates struct {
 	LocksZone string `json:"locks_zone,omitempty"`
 	// ParentOwners is the result of Table.GetParentOwnersTemplate.
 	ParentOwners string `json:"parent_owners,omitempty"`
+	// ParentDigests is the result of Table.GetParentDigestsTemplate.
+	ParentDigests string `json:"parent_digests,omitempty"`
 	// Claimant is the result of Table.GetClaimantTemplate.
 	Claimant string `json:"claimant,omitempty"`
 }
@@ -189,6 +191,7 @@ func (definition *tableDefinition) addOwner(schema *tenancy.Schema, table *tenan
 	definition.OwnerColumnNames, templates.OwnerColumns = listNames(ownerColumns), compile(formatOwnerColumns(ownerColumns))
 	templates.Owner, templates.IsDangling = compile(table.GetFenceOwnerTemplate()), compile(table.GetDanglingTemplate())
 	templates.Claimant, templates.ParentOwners = compile(table.GetClaimantTemplate()), compile(table.GetParentOwnersTemplate())
+	templates.ParentDigests = compile(table.GetParentDigestsTemplate())
 	if len(table.Parents) > 0 {
 		templates.OwnerValues = compile(formatValues(ownerColumns, rowAlias))
 		templates.HasUnknownOwner = compile(formatUnknownOwner(table))

@@ -83,6 +83,7 @@ var (
 		"generated",
 		"general_path",
 		"boundary",
+		"deleted_parents",
 		"shortcut",
 		"trigger_function",
 		"triggers",

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // GetKeyHashExpression returns a bigint expression for value as a key of the link's parent column, or NULL.
@@ -62,6 +63,16 @@ func (link *ParentLink) formatKeyDigest(value, keyNameSQL string) string {
 		key = "cellshift.format_value(" + key + ")"
 	}
 	return fmt.Sprintf("cellshift.get_key_digest(%s || %s)", keyNameSQL, key)
+}
+
+// GetParentDigestsTemplate returns an array with the digest of each parent key that the row names, or "" if foreign keys enforce all of its links.
+func (table *Table) GetParentDigestsTemplate() string {
+	if !slices.ContainsFunc(table.Parents, func(link *ParentLink) bool { return !link.Enforced }) {
+		return ""
+	}
+	return "ARRAY[" + strings.Join(sliceutil.Map(table.Parents, func(link *ParentLink) string {
+		return restrictValue(link.namesParent(TemplateRow), link.GetKeyDigestExpression(link.GetParentValue(TemplateRow)))
+	}), ", ") + "]"
 }
 
 // GetClaimantExpression is GetOwnerExpression, except that a recorded key yields its import's tenant at every level.

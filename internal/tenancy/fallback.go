@@ -3,6 +3,8 @@ package tenancy
 import (
 	"slices"
 	"strings"
+
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // HasFallbackDescendants reports whether a descendant row can pass to a later any_of
@@ -65,4 +67,25 @@ func (table *Table) GetFallbackOwnersTemplate() string {
 // formatOtherOwners returns a text array with the values of the expressions owners, without NULL and without the value of ownOwner.
 func formatOtherOwners(owners []string, ownOwner string) string {
 	return "array_remove(array_remove(ARRAY[" + strings.Join(owners, ", ") + "] COLLATE " + defaultCollation + ", " + ownOwner + " COLLATE " + defaultCollation + "), NULL)"
+}
+
+// ListDisplacingLinks returns the links through which a new row of the table can take existing children from the tenant of a later alternative.
+func (table *Table) ListDisplacingLinks() []*ParentLink {
+	return slices.DeleteFunc(slices.Clone(table.Children), func(link *ParentLink) bool { return link.Enforced || !link.HasFallback() })
+}
+
+// GetDisplacedOwnersTemplate returns a text array with the tenants that the row's children would have without it, or "" if there can be none.
+func (table *Table) GetDisplacedOwnersTemplate() string {
+	const alias = "cellshift_displaced"
+	resolver := newTemplateResolver(resolveOwner, "")
+	var arrays []string
+	for _, link := range table.ListDisplacingLinks() {
+		child := link.Child
+		index := slices.IndexFunc(child.alternatives, func(candidate *alternative) bool { return candidate.link == link })
+		arrays = append(arrays, pg.FormatSQL("array_remove(ARRAY(SELECT DISTINCT (@later@) COLLATE @collation@ FROM @child@ AS @alias@ WHERE @join@ AND (@earlier@) IS NULL), NULL)", pg.Operands{
+			"later": resolver.resolveAlternatives(child, child.alternatives[index+1:], alias), "earlier": resolver.resolveAlternatives(child, child.alternatives[:index], alias),
+			"collation": defaultCollation, "child": child.GetRelationTemplate(), "alias": alias, "join": joinAnd(link.GetJoinCondition(alias, TemplateRow), link.GetCondition(alias)),
+		}))
+	}
+	return strings.Join(arrays, " || ")
 }

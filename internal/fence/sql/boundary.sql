@@ -66,12 +66,17 @@ LANGUAGE sql STABLE RETURN cellshift.render_handler(cellshift.render_statements(
     IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND NOT record_image_eq(@OLD.crossing_columns@, @NEW.crossing_columns@) THEN
         referenced_owners := cellshift.select_filtered_tenants(@NEW.referenced_owners@);
         IF referenced_owners <> '{}' THEN referenced_owners := array_remove(referenced_owners, @NEW.owner@ COLLATE "default"); END IF;
+    END IF;$template$ END, CASE WHEN bound -> 'templates' ? 'displaced_owners' THEN $template$
+    IF (TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND @OLD.links@ IS DISTINCT FROM @NEW.links@) AND cellshift.has_old_copy() THEN
+        displaced_owners := @NEW.displaced_owners@;
+        IF displaced_owners <> '{}' THEN displaced_owners := array_remove(displaced_owners, @NEW.owner@ COLLATE "default"); END IF;
     END IF;$template$ END, $template$
     IF referenced_owners <> '{}' OR $template$, is_reference, $template$ THEN
         old_key := CASE WHEN TG_OP <> 'INSERT' THEN @OLD.key@ END;
         new_key := CASE WHEN TG_OP <> 'DELETE' THEN @NEW.key@ END;
     END IF;
 $template$)), recovery) || format($template$
+    IF displaced_owners <> '{}' THEN PERFORM cellshift.refuse_displacement(root, displaced_owners); END IF;
     IF referenced_owners <> '{}' THEN
         PERFORM cellshift.record_boundary_write(cellshift_tenant, 'referrer', root, new_key) FROM unnest(referenced_owners) AS cellshift_tenant;
     END IF;
@@ -83,14 +88,14 @@ DECLARE
     -- The only operand is the whole row.
     dynamic_definition jsonb := '{"operands": [{"bound_name": "*"}]}'::jsonb || jsonb_build_object('templates', (
         SELECT jsonb_object_agg(key, format('cellshift.evaluate_template(bound, %L, %%s, NULL::%s)', key, value))
-        FROM jsonb_each_text('{"owner": "text", "key": "text[]", "referenced_owners": "text[]"}'))
+        FROM jsonb_each_text('{"owner": "text", "key": "text[]", "links": "text[]", "referenced_owners": "text[]", "displaced_owners": "text[]"}'))
         || jsonb_build_object('crossing_columns', $sql$ROW(cellshift.evaluate_template(bound, 'crossing_text', %s, NULL::text))$sql$));
 BEGIN
     EXECUTE format($sql$CREATE OR REPLACE FUNCTION cellshift.guard_unbound_boundary(root oid, TG_OP text, OLD anyelement, NEW anyelement)
         RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS %L$sql$, format($template$
 DECLARE
     bound jsonb := cellshift.bind_definition(root);
-    referenced_owners text[]; old_key text[]; new_key text[];
+    referenced_owners text[]; displaced_owners text[]; old_key text[]; new_key text[];
 BEGIN
     PERFORM cellshift.bind_owner_functions();
     bound := bound || jsonb_build_object('crossing_text', coalesce(bound ->> 'crossing_columns', 'NULL') || '::text');%s
@@ -99,13 +104,13 @@ END$template$, cellshift.render_boundary_rule(dynamic_definition, $sql$bound ? '
         USING ERRCODE = 'object_not_in_prerequisite_state', HINT = 'Apply a tenancy file that matches the schema.';$sql$)));
 END $$;
 
--- The WHEN clause of a trigger function that guards the table's new references to owned rows, and the writes of a reference table.
--- Both results are NULL if the table needs neither.
+-- The WHEN clause of a trigger function that guards the table's new references to owned rows, its new keys, and the writes of a reference table.
+-- Both results are NULL if the table needs none of these.
 CREATE OR REPLACE FUNCTION cellshift.create_boundary_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF bound ?| '{is_reference, referenced_owners}' THEN
-        function_name := cellshift.create_guard_function('guard_boundary', bound, salt, 'referenced_owners text[]; old_key text[]; new_key text[];',
+    IF bound ?| '{is_reference, referenced_owners, displaced_owners}' THEN
+        function_name := cellshift.create_guard_function('guard_boundary', bound, salt, 'referenced_owners text[]; displaced_owners text[]; old_key text[]; new_key text[];',
             cellshift.render_boundary_rule(bound, (bound ? 'is_reference')::text, 'PERFORM cellshift.guard_unbound_boundary(root, TG_OP, OLD, NEW); RETURN;'));
         branch := cellshift.render_guard_call('cellshift.has_assignments()' ||
             CASE WHEN bound ? 'is_reference' THEN '' ELSE $sql$ AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE'$sql$ END, function_name, root);
@@ -124,3 +129,16 @@ LANGUAGE sql AS $$
     UPDATE cellshift.boundary_write SET key = NULL WHERE relation = root AND key IS NOT NULL AND EXISTS (
         SELECT FROM cellshift.fenced_table WHERE relation = root AND cellshift.describe_key(definition) <> cellshift.describe_key(new_definition))
 $$;
+
+CREATE OR REPLACE FUNCTION cellshift.has_old_copy() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM cellshift.ownership WHERE has_departed AND state IN ('importing', 'sealed'));
+END $$;
+
+-- A row of an old copy that names an absent parent has its tenant from a later alternative, and would pass to the owner of a new row with that key.
+CREATE OR REPLACE FUNCTION cellshift.refuse_displacement(root oid, displaced_owners text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM cellshift.raise_claim_refusal(tenant_key, root) FROM unnest(displaced_owners) AS tenant_key WHERE cellshift.get_state(tenant_key) IN ('importing', 'sealed', 'stale');
+END $$;

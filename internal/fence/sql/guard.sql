@@ -294,6 +294,10 @@ BEGIN
     EXCEPTION WHEN invalid_parameter_value THEN
         RETURN NULL;
     END;
+    IF NEW.needs_parent AND bound ? 'parent_digests' THEN
+        EXECUTE format('SELECT NOT EXISTS (SELECT FROM ONLY %s AS cellshift_image WHERE cellshift_image.ctid = $1 AND cellshift.has_deleted_keys(%s))',
+            NEW.leaf::regclass, bound ->> 'parent_digests') INTO NEW.needs_parent USING NEW.row_tid;
+    END IF;
     FOR evaluation IN 1 .. 2 LOOP
         EXECUTE format('SELECT %s, %s, %s FROM ONLY %s AS cellshift_image WHERE cellshift_image.ctid = $1',
             coalesce(bound ->> 'claimant', bound ->> 'owner'), bound ->> 'is_dangling', coalesce(bound ->> 'parent_owners', 'NULL'), NEW.leaf::regclass)

@@ -32,6 +32,7 @@ DECLARE
     old_id_guard record := cellshift.create_old_id_guard(root, bound, salt);
     reference_guard record := cellshift.create_reference_guard(root, bound, salt);
     boundary_guard record := cellshift.create_boundary_guard(root, bound, salt);
+    deletion_guard record := cellshift.create_deletion_guard(root, bound, salt);
     snapshot_guard record := cellshift.create_snapshot_guard(root, bound, salt);
     -- A session in replica role fires another trigger. This is NULL if no foreign key can matter to the table's rule or to its children's.
     is_replica text := CASE WHEN bound ? 'root_links' OR bound -> 'ancestors' <> '[]' OR bound -> 'link_enforced' @> 'true'
@@ -47,9 +48,9 @@ BEGIN
         WHEN bound ? 'is_immutable' THEN format($sql$
         WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' AND pg_catalog.record_image_eq(OLD, NEW) IS NOT TRUE THEN cellshift.raise_immutable(%L::pg_catalog.oid, TG_OP) IS NULL$sql$, root)
         WHEN bound ? 'is_owned_by_assignment' THEN concat(E'\n        WHEN NOT cellshift.has_assignments()', ' AND NOT ' || is_replica, ' THEN true') END,
-        reference_guard.branch, boundary_guard.branch, CASE WHEN NOT defers_snapshot_guard THEN snapshot_guard.branch END, replica_branch);
+        reference_guard.branch, boundary_guard.branch, deletion_guard.branch, CASE WHEN NOT defers_snapshot_guard THEN snapshot_guard.branch END, replica_branch);
     function_names := array_remove(ARRAY[hidden_parent_guard.function_name,
-        reference_guard.function_name, boundary_guard.function_name, old_id_guard.function_name, creator_guard.function_name, sign_up_guard.function_name, snapshot_guard.function_name], NULL);
+        reference_guard.function_name, boundary_guard.function_name, deletion_guard.function_name, old_id_guard.function_name, creator_guard.function_name, sign_up_guard.function_name, snapshot_guard.function_name], NULL);
 END $$;
 
 -- Creates the functions that the trigger function of root calls, and returns its source.

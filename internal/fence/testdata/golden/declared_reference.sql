@@ -74,7 +74,7 @@ END
 
 -- guard_boundary_HASH
 -- (root oid, TG_OP text, OLD anyelement, NEW anyelement /* -1362094600 */) RETURNS void SET search_path = pg_catalog, pg_temp
-DECLARE referenced_owners text[]; old_key text[]; new_key text[];
+DECLARE referenced_owners text[]; displaced_owners text[]; old_key text[]; new_key text[];
 BEGIN
 BEGIN 
     IF TG_OP = 'INSERT' OR TG_OP = 'UPDATE' AND NOT record_image_eq(ROW(OLD."note_id"), ROW(NEW."note_id")) THEN
@@ -92,6 +92,7 @@ WHEN cardinality_violation THEN
     RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
 
+    IF displaced_owners <> '{}' THEN PERFORM cellshift.refuse_displacement(root, displaced_owners); END IF;
     IF referenced_owners <> '{}' THEN
         PERFORM cellshift.record_boundary_write(cellshift_tenant, 'referrer', root, new_key) FROM unnest(referenced_owners) AS cellshift_tenant;
     END IF;

@@ -1,0 +1,37 @@
+-- A transaction can write a row, such as one of a history, for a parent that it has deleted. That parent was no departed tenant's, or its
+-- deletion would have been refused. The digests of such keys are in 64 settings, so that a savepoint's rollback discards them.
+CREATE OR REPLACE FUNCTION cellshift.get_deletion_setting(key_digest bigint) RETURNS text
+LANGUAGE sql IMMUTABLE RETURN 'cellshift.deleted_keys_' || (key_digest & 63)::text;
+
+-- link_hashes is as for guard_claims. Each change copies its setting, so only about 120,000 keys are kept.
+CREATE OR REPLACE FUNCTION cellshift.record_deleted_keys(link_hashes bigint[]) RETURNS void
+LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    key_digest bigint;
+    recorded text;
+BEGIN
+    FOREACH key_digest IN ARRAY array_remove(link_hashes[cardinality(link_hashes) / 2 + 1:], NULL) LOOP
+        recorded := coalesce(current_setting(cellshift.get_deletion_setting(key_digest), true), '');
+        IF octet_length(recorded) < 32768 THEN
+            FOUND := set_config(cellshift.get_deletion_setting(key_digest), recorded || lpad(to_hex(key_digest), 17), true) IS NULL;
+        END IF;
+    END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.has_deleted_keys(key_digests bigint[]) RETURNS boolean
+LANGUAGE sql STABLE RETURN (
+    SELECT bool_and((strpos(current_setting(cellshift.get_deletion_setting(key_digest), true) COLLATE "C", lpad(to_hex(key_digest), 17)) > 0) IS TRUE) IS TRUE
+    FROM unnest(key_digests) AS key_digest WHERE key_digest IS NOT NULL);
+
+-- The WHEN clause of a trigger function that records deleted keys. Both results are NULL if foreign keys tie all children to the table.
+CREATE OR REPLACE FUNCTION cellshift.create_deletion_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF bound -> 'link_enforced' @> 'false' AND bound ? 'link_hashes' THEN
+        function_name := cellshift.create_guard_function('guard_deletion', bound, salt, 'link_hashes bigint[];',
+            E'\n    IF NOT EXISTS (SELECT FROM cellshift.ownership WHERE has_departed) THEN RETURN; END IF;'
+            || cellshift.render_handler(cellshift.render_statements(bound, 'link_hashes := @OLD.link_hashes@;'), 'NULL;')
+            || '    FOUND := cellshift.record_deleted_keys(link_hashes) IS NULL;');
+        branch := cellshift.render_guard_call('NEW.ctid IS NULL', function_name, root);
+    END IF;
+END $$;
