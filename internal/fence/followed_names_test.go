@@ -78,6 +78,13 @@ func TestNewChildTableIsFencedFromItsFirstRow(t *testing.T) {
 	f.execute(f.app, "DROP TABLE note CASCADE; INSERT INTO unlisted VALUES (100); INSERT INTO remark VALUES (4, 'Note', '100', 2)")
 }
 
+func TestNewTableThatDoesNotMoveGetsNoProvisionalRule(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "  outbox: local")
+	f.moveAway()
+	f.execute(f.app, "CREATE TABLE outbox (org_id bigint); INSERT INTO outbox VALUES (1)")
+}
+
 func TestHidingForcesNoPolicyOfTheApplication(t *testing.T) {
 	t.Parallel()
 	const policy = "CREATE POLICY own ON job USING (false)"

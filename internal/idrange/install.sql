@@ -31,11 +31,7 @@ BEGIN
             SELECT DISTINCT t.tgrelid AS oid
             FROM unnest(relations) relation JOIN pg_trigger t ON t.tgrelid = relation
             JOIN pg_proc p ON p.oid = t.tgfoid AND p.pronamespace = 'cellshift'::regnamespace
-            WHERE NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = t.tgrelid AND definition ? 'is_local')
-            UNION -- A table with a parent rule can be created before its triggers.
-            SELECT conrelid FROM pg_constraint JOIN cellshift.fenced_table ON relation = confrelid AND NOT definition ? 'is_local'
-            WHERE conrelid = ANY (relations) AND contype = 'f' AND conrelid NOT IN (SELECT relation FROM cellshift.fenced_table)
-                AND conrelid NOT IN (SELECT unnest(unfenced_tables) FROM cellshift.installation)
+            WHERE NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = t.tgrelid AND definition ?| '{is_local, is_guess}')
         ), used_sequence AS (
             SELECT d.objid AS oid FROM fenced_table t
             JOIN pg_depend d ON d.refclassid = 'pg_class'::regclass AND d.refobjid = t.oid AND d.classid = 'pg_class'::regclass

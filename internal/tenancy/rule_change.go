@@ -54,6 +54,9 @@ func (schema *Schema) GetOwnerRule(table *Table) *OwnerRule {
 }
 
 func (schema *Schema) addMissingRule(name TableName, rule *tableRule) {
+	if rule.kind != KindOwned && rule.kind != KindShared {
+		schema.MissingRules[name.Quote()] = []OwnerAlternative{}
+	}
 	for _, alternative := range rule.alternatives {
 		described := OwnerAlternative{Column: pg.QuoteIdentifier(alternative.column.name)}
 		if parent := alternative.parent; parent != nil {

@@ -59,7 +59,8 @@ type Schema struct {
 	Unclassified []TableName
 	// Missing tables have a rule but do not exist on this cell.
 	Missing []TableName
-	// MissingRules has the owner rules of those, by their quoted names. ParentColumn is empty for the primary key.
+	// MissingRules has the owner rules of those, by their quoted names. That of a table which does not move is empty.
+	// ParentColumn is empty for the primary key.
 	MissingRules map[string][]OwnerAlternative
 	// DefaultColumns has the names under default_columns, in order of precedence.
 	DefaultColumns []string

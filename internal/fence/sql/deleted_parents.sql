@@ -23,15 +23,21 @@ LANGUAGE sql STABLE RETURN (
     SELECT bool_and((strpos(current_setting(cellshift.get_deletion_setting(key_digest), true) COLLATE "C", lpad(to_hex(key_digest), 17)) > 0) IS TRUE) IS TRUE
     FROM unnest(key_digests) AS key_digest WHERE key_digest IS NOT NULL);
 
+-- A function of its own, so that all tables share its plan.
+CREATE OR REPLACE FUNCTION cellshift.has_any_departure() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM cellshift.ownership WHERE has_departed);
+END $$;
+
 -- The WHEN clause of a trigger function that records deleted keys. Both results are NULL if foreign keys tie all children to the table.
 CREATE OR REPLACE FUNCTION cellshift.create_deletion_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
 LANGUAGE plpgsql AS $$
 BEGIN
     IF bound -> 'link_enforced' @> 'false' AND bound ? 'link_hashes' THEN
         function_name := cellshift.create_guard_function('guard_deletion', bound, salt, 'link_hashes bigint[];',
-            E'\n    IF NOT EXISTS (SELECT FROM cellshift.ownership WHERE has_departed) THEN RETURN; END IF;'
-            || cellshift.render_handler(cellshift.render_statements(bound, 'link_hashes := @OLD.link_hashes@;'), 'NULL;')
+            cellshift.render_handler(cellshift.render_statements(bound, 'link_hashes := @OLD.link_hashes@;'), 'NULL;')
             || '    FOUND := cellshift.record_deleted_keys(link_hashes) IS NULL;');
-        branch := cellshift.render_guard_call('NEW.ctid IS NULL', function_name, root);
+        branch := cellshift.render_guard_call('NEW.ctid IS NULL AND cellshift.has_any_departure()', function_name, root);
     END IF;
 END $$;

@@ -9,7 +9,7 @@ LANGUAGE sql STABLE RETURN ARRAY(
     JOIN pg_attribute ON attrelid = root AND attnum = number WHERE conrelid = root AND contype = 'p' ORDER BY key_index);
 
 -- The table's entry in the tenancy file, or else its first default column, or else its foreign keys. NULL if it has none of these.
--- Parents are followed only on a cell that must refuse a tenant's writes: no move cuts over before Install has seen the table.
+-- Foreign keys are a guess, and count only on a cell that must refuse a tenant's writes: no move cuts over while a table has no rule.
 CREATE OR REPLACE FUNCTION cellshift.find_provisional_rule(root oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -17,11 +17,11 @@ DECLARE
     has_copy boolean := EXISTS (SELECT FROM cellshift.ownership WHERE has_departed OR state IN ('importing', 'sealed'));
 BEGIN
     RETURN CASE WHEN root <> ALL (settings.unfenced_tables) THEN coalesce(
-        CASE WHEN has_copy THEN settings.missing_rules -> cellshift.quote_table(root) END,
+        settings.missing_rules -> cellshift.quote_table(root),
         (SELECT jsonb_build_array(jsonb_build_object('column', cellshift.quote_name(attname))) FROM pg_attribute
             WHERE attrelid = root AND attname = ANY (settings.default_columns) ORDER BY array_position(settings.default_columns, attname::text) LIMIT 1),
         (SELECT jsonb_agg(jsonb_build_object('column', cellshift.quote_name(child.attname), 'parent', cellshift.quote_table(confrelid),
-                'parent_column', cellshift.quote_name(parent.attname)) ORDER BY conname)
+                'parent_column', cellshift.quote_name(parent.attname), 'is_guess', true) ORDER BY conname)
             FROM pg_constraint JOIN pg_attribute AS child ON (child.attrelid, child.attnum) = (conrelid, conkey[1])
             JOIN pg_attribute AS parent ON (parent.attrelid, parent.attnum) = (confrelid, confkey[1])
             WHERE has_copy AND conrelid = root AND contype = 'f' AND conparentid = 0 AND cardinality(conkey) = 1)) END;
@@ -92,7 +92,7 @@ BEGIN
     END IF;
     owner := CASE WHEN owners IS NULL THEN 'NULL::pg_catalog.text' WHEN cardinality(owners) = 1 THEN owners[1] ELSE 'COALESCE(' || array_to_string(owners, ', ') || ')' END;
     RETURN jsonb_strip_nulls(jsonb_build_object('name', cellshift.quote_table(root), 'is_shared', false, 'provisional_tables', read_tables::bigint[],
-        'columns', ARRAY(SELECT DISTINCT unnest(key_columns || owner_columns)), 'owner_column_names', owner_columns, 'key_column_names', key_columns,
+        'is_guess', rule -> 0 -> 'is_guess', 'columns', ARRAY(SELECT DISTINCT unnest(key_columns || owner_columns)), 'owner_column_names', owner_columns, 'key_column_names', key_columns,
         'ancestors', '[]'::jsonb, 'owner_foreign_keys', '[]'::jsonb, 'link_columns', '[]'::jsonb, 'link_enforced', '[]'::jsonb,
         'operands', ARRAY(SELECT jsonb_build_object('column', unnest(owner_columns || key_columns))),
         'templates', jsonb_build_object('owner', owner, 'usual_owner', owner,

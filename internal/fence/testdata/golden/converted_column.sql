@@ -14,7 +14,7 @@ END
 
 
 -- guard_write_HASH
--- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* 88593991 */ /* types 16490 */) RETURNS void SET search_path = pg_catalog, pg_temp
+-- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* 88593991 */ /* types OID */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE
     is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; has_undeclared_type boolean;
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
@@ -62,13 +62,13 @@ BEGIN
 END
 
 -- find_owner_HASH
--- (TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */ /* types 16490 */) RETURNS text SET search_path = pg_catalog, pg_temp
+-- (TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */ /* types OID */) RETURNS text SET search_path = pg_catalog, pg_temp
 #variable_conflict use_column
 DECLARE cellshift_owner pg_catalog.text;
 BEGIN cellshift_owner := (COALESCE(NEW."org_id", OLD."org_id")::pg_catalog.text); RETURN cellshift_owner; END
 
 -- admit_write_HASH
--- (root_digits bytea, cellshift_owner text, cellshift_checks_snapshot boolean, TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */ /* 903856608 */, cellshift_link_columns text[] /* types 16490 */) RETURNS boolean
+-- (root_digits bytea, cellshift_owner text, cellshift_checks_snapshot boolean, TG_OP text, OLD anyelement, NEW anyelement /* -1402580339 */ /* 903856608 */, cellshift_link_columns text[] /* types OID */) RETURNS boolean
 BEGIN
     IF NOT (cellshift.has_fenced_rows() AND cellshift_checks_snapshot AND cellshift.has_outdated_snapshot()) AND (TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR OLD."100%" OPERATOR(pg_catalog.=) NEW."100%" AND pg_catalog.record_image_eq(ROW(OLD."org_id"), ROW(NEW."org_id"))) THEN
         IF cellshift.is_unfiltered(cellshift_owner) THEN RETURN true; END IF;

@@ -6,7 +6,7 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
-        WHEN CASE WHEN NEW.ctid IS NULL THEN cellshift.guard_deletion_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN CASE WHEN NEW.ctid IS NULL AND cellshift.has_any_departure() THEN cellshift.guard_deletion_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN false
         WHEN cellshift.has_fenced_rows() AND NEW.ctid IS NULL AND cellshift.bypasses_foreign_key_HASH(TG_OP, OLD."id", NEW."id") THEN false
         WHEN cellshift.has_import() AND (OLD.ctid IS NULL OR NEW.ctid IS NULL) AND NOT (cellshift.lock_zone('2346143185', NEW."id"::bigint) OR cellshift.check_claims_HASH('OID', TG_OP, OLD."id", NEW."id", '2346143185', '"public"."plain_column""id"')) THEN false
@@ -129,7 +129,6 @@ END
 -- (root oid, TG_OP text, OLD anyelement, NEW anyelement /* 386454841 */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE link_hashes bigint[];
 BEGIN
-    IF NOT EXISTS (SELECT FROM cellshift.ownership WHERE has_departed) THEN RETURN; END IF;
 BEGIN link_hashes := ARRAY[CASE WHEN (OLD."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(OLD."id")::bigint], '2346143185'::bigint) END, cellshift.get_key_digest('"public"."plain_column""id"' || (OLD."id")::bigint::text)];
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     NULL;

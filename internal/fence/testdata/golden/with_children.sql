@@ -6,7 +6,7 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
-        WHEN CASE WHEN NEW.ctid IS NULL THEN cellshift.guard_deletion_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN CASE WHEN NEW.ctid IS NULL AND cellshift.has_any_departure() THEN cellshift.guard_deletion_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN false
         WHEN NOT cellshift.has_fenced_rows() THEN true
         WHEN cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN false
@@ -132,7 +132,6 @@ END
 -- (root oid, TG_OP text, OLD anyelement, NEW anyelement /* 1873750577 */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE link_hashes bigint[];
 BEGIN
-    IF NOT EXISTS (SELECT FROM cellshift.ownership WHERE has_departed) THEN RETURN; END IF;
 BEGIN link_hashes := ARRAY[CASE WHEN (OLD."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(OLD."id")::bigint], '1918276865'::bigint) END, cellshift.get_key_digest('"public"."with_children""id"' || (OLD."id")::bigint::text)];
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     NULL;
