@@ -77,7 +77,8 @@ func TestCellWideJobsSkipHiddenRows(t *testing.T) {
 		cluster.MustRun("move", "purge", tenant)
 	}
 
-	// The policy that allows everything must not void one that the application adds.
+	// The policy that allows everything must not void one that the application adds and forces.
+	pgtest.Exec(t, target, "ALTER TABLE notes FORCE ROW LEVEL SECURITY")
 	pgtest.Exec(t, target, "CREATE POLICY only_acme ON notes USING (organization_id = 'acme')")
 	require.Equal(t, "acme", pgtest.QueryValue[string](t, target, tenantsSQL))
 	cluster.MustRun("cell", "remove", "cell-1", "--delete-routes")

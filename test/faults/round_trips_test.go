@@ -39,8 +39,9 @@ tables:
 		UPDATE projects SET revision = %[1]d WHERE id = 1; UPDATE users SET name = '%[1]d' WHERE id = 1; DELETE FROM notes WHERE id = %[1]d - 1`
 )
 
-// The mover's six round trips, and one of the authority to its followers, make the pause.
-func TestPauseTakesSixRoundTripsOfTheMover(t *testing.T) {
+// The mover's seven round trips, and one of the authority to its followers, make the pause. The second asks
+// the target which changed rows are new, because other rows can reference issues.
+func TestPauseTakesSevenRoundTripsOfTheMover(t *testing.T) {
 	t.Parallel()
 	e := newEmptyEnvironment(t, environmentOptions{hasProxies: true, cluster: []testcluster.Option{testcluster.WithSingleNodes()}})
 	e.tenant = "1"
@@ -53,9 +54,9 @@ func TestPauseTakesSixRoundTripsOfTheMover(t *testing.T) {
 
 	expected := map[string]int{
 		"cellshift.freeze(": 0, "pg_logical_emit_message": 0, "cellshift.begin_attempt(": 0,
-		"FROM STDIN": 1, "cellshift.register_transfer(": 2,
-		"cellshift.raise_failed_check(": 3, "cellshift.mark_drained(": 3, "cellshift.seal(": 3,
-		"cellshift.activate(": 5,
+		"FROM STDIN": 2, "cellshift.register_transfer(": 3,
+		"cellshift.raise_failed_check(": 4, "cellshift.mark_drained(": 4, "cellshift.seal(": 4,
+		"cellshift.activate(": 6,
 	}
 	// A step that ends too early, or an attempt that times out, can only raise a count.
 	const maxCutoverCount = 10
