@@ -1,6 +1,6 @@
 # A later move overwrote an immutable row that an abort had kept
 
-**Found by** a tester of the core.
+**Found by** the independent check of the core.
 
 **Symptom.** A resident's referenced row took the values of a third cell's row with the same key.
 

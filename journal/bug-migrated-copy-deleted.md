@@ -1,6 +1,6 @@
 # A purge or a revert deleted rows that a migration had inserted into the old copy
 
-**Found by** a tester of the core.
+**Found by** the independent check of the core.
 
 **Symptom.** A migration moved 100 rows from a `local` table to a tenant's table of the old copy. After a purge, or a revert without reverse replication, they existed nowhere.
 

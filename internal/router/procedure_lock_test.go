@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,16 @@ import (
 )
 
 func TestMoverWaitsOnlyForTheTenantsProcedure(t *testing.T) {
+	for name, sql := range map[string]string{
+		"call":            "CALL public.pass_two_locks()",
+		"commented block": "/* job */ DO $$ BEGIN CALL public.pass_two_locks(); END $$",
+		"long text":       "/* " + strings.Repeat("x", 4096) + " */ CALL public.pass_two_locks()",
+	} {
+		t.Run(name, func(t *testing.T) { checkWaitForProcedure(t, sql) })
+	}
+}
+
+func checkWaitForProcedure(t *testing.T, sql string) {
 	f := newFixture(t, withPoolSize(1, 1))
 	admin := f.admins[0]
 	f.executeSQL(admin, `CREATE PROCEDURE public.pass_two_locks() LANGUAGE plpgsql AS $$
@@ -17,7 +28,7 @@ func TestMoverWaitsOnlyForTheTenantsProcedure(t *testing.T) {
 	// The only backend passes from one tenant's procedure to the other's.
 	f.executeSQL(f.connectClient("app@2"), "CALL public.pass_two_locks()")
 	f.executeSQL(admin, "SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
-	result := f.startSQL(f.connectClient("app@1"), "CALL public.pass_two_locks()")
+	result := f.startSQL(f.connectClient("app@1"), sql)
 	f.waitForActivity(0, "wait_event = 'advisory'")
 
 	require.NoError(t, fence.WaitForProcedures(f.ctx, admin, "2", func(description string) { require.Fail(t, "unexpected wait", description) }))
