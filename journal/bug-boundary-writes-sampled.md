@@ -16,6 +16,8 @@
 
 **Wrong guess.** The search on the target found the resident's reference, and the cutover still passed: the finding named the target's tables, so no check of a source table was reset.
 
+**Two faults of this fix,** found by the independent check of rows. The guard still evaluated a foreign key that a migration had dropped, so a backfill of the retyped column failed (`core/dropped-foreign-key-fails-backfill`); binding now omits such a reference. And only a gate deleted records, so they accumulated during reverse replication; a mover now checks them every 10 s.
+
 **Cost.** While a cell has a move or a copy, each new reference between owned tables takes a lookup of the referenced row's owner, and each write to a `reference` table a record. `reference` tables, and `local` tables with a foreign key to an owned one, get triggers. The pause has one more query on each cell beside the final round, and one more round trip, eight instead of seven in the lockstep test, if that round changes a table whose rows other owners can reference. That read must precede the round's commit on the target. Searching for the referrers of all changed rows would save it, but reads every own referrer of a busy row inside the pause. A tenant's write of a row without an owner, or to a `reference` table, now delays its cutover until the operator acts. Not measured.
 
 **Test.** `internal/fence/boundary_test.go`, and in `test/bugs/documented`: `row-without-tenant-*`, `null-owner-*`, `late-n*`, `polymorphic-*`, `reference-row-*`, `row-joining-*`, `*-foreign-key-blocks-*`, `new-key-adopts-*`, `extension-table-*` and `recorded-writes-*`.

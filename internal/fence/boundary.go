@@ -15,16 +15,22 @@ import (
 
 // boundaryTemplates are the templates that sql/boundary.sql and the check of a row without an owner read.
 type boundaryTemplates struct {
-	// CrossingColumns is a record of the columns that ReferencedOwners reads.
+	// CrossingColumns is a record of the columns that the definition's CrossingReferences read.
 	CrossingColumns string `json:"crossing_columns,omitempty"`
-	// ReferencedOwners is an array with the owner of each row that the row names through a result of ListCrossingReferences.
-	ReferencedOwners string `json:"referenced_owners,omitempty"`
 	// DisplacedOwners is the result of Table.GetDisplacedOwnersTemplate.
 	DisplacedOwners string `json:"displaced_owners,omitempty"`
 	// NeedsOwner is the result of Table.GetNeedsOwnerPredicate.
 	NeedsOwner string `json:"needs_owner,omitempty"`
 	// HasUndeclaredType is the result of Table.GetUndeclaredTypePredicate.
 	HasUndeclaredType string `json:"has_undeclared_type,omitempty"`
+}
+
+// crossingReference is a result of ListCrossingReferences. sql/boundary.sql joins them into the template referenced_owners.
+type crossingReference struct {
+	// Owner is a template for the owner of the referenced row.
+	Owner string `json:"owner"`
+	// ForeignKeyColumn is set if only a foreign key declares the reference, which then ends with that constraint.
+	ForeignKeyColumn string `json:"foreign_key_column,omitempty"`
 }
 
 // addBoundary describes the writes that concern another tenant than the row's owner.
@@ -36,13 +42,15 @@ func (definition *tableDefinition) addBoundary(table *tenancy.Table) {
 	for _, reference := range references {
 		columns = append(columns, reference.ListReadColumns()...)
 		definition.Referenced = appendAncestors(sliceutil.AppendDistinct(definition.Referenced, reference.Parent.OID), reference.Parent)
+		described := crossingReference{Owner: compile(fmt.Sprintf(`(SELECT %s COLLATE "default" FROM %s AS %s WHERE %s LIMIT 1)`,
+			reference.Parent.GetOwnerTemplate(alias), reference.Parent.GetRelationTemplate(), alias, reference.GetJoinCondition(rowAlias, alias)))}
+		if !reference.IsDeclared && reference.Link == nil {
+			described.ForeignKeyColumn = reference.Columns[len(reference.Columns)-1].Name
+		}
+		definition.CrossingReferences = append(definition.CrossingReferences, described)
 	}
 	if len(references) > 0 {
 		templates.CrossingColumns = compile("ROW(" + formatList(columns, qualifyColumn) + ")")
-		templates.ReferencedOwners = compile("ARRAY[" + formatList(references, func(reference *tenancy.Reference) string {
-			return fmt.Sprintf(`(SELECT %s COLLATE "default" FROM %s AS %s WHERE %s LIMIT 1)`,
-				reference.Parent.GetOwnerTemplate(alias), reference.Parent.GetRelationTemplate(), alias, reference.GetJoinCondition(rowAlias, alias))
-		}) + "]")
 	}
 	for _, reference := range tenancy.ListCrossingReferences(table.ReferencedBy) {
 		columns = append(columns, reference.ParentColumns...)

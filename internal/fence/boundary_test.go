@@ -73,6 +73,18 @@ func TestWritesAtTheBoundaryAreRefusedAfterTheSeal(t *testing.T) {
 	f.requireBoundaryWrites(checkTenant2+"UPDATE price SET amount = 11; INSERT INTO fork VALUES (2, NULL, 200)", "1 other_change {1}")
 }
 
+func TestDroppedForeignKeyIsNoLongerGuarded(t *testing.T) {
+	t.Parallel()
+	for _, setup := range []string{"SELECT", "DROP EVENT TRIGGER cellshift_ddl_command_end"} {
+		f := newFixture(t, "CREATE TABLE link (id int PRIMARY KEY, org_id bigint, first_id bigint REFERENCES note, second_id bigint REFERENCES note)", "")
+		f.moveAway()
+		f.execute(f.admin, setup)
+		f.execute(f.app, `ALTER TABLE link DROP CONSTRAINT link_first_id_fkey, ALTER first_id TYPE text; ALTER TABLE link RENAME second_id TO other_id;
+			INSERT INTO link VALUES (1, 2, 'note:100', 200)`)
+		f.requireRefused(fence.StateSealed, "INSERT INTO link VALUES (2, 2, NULL, 100)")
+	}
+}
+
 func TestRecordedWriteWaitsForAFreeze(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, boundaryTables, boundaryRules)

@@ -49,7 +49,8 @@ type tableDefinition struct {
 	RootLinks []rootLink `json:"root_links,omitempty"`
 	Ancestors []uint32   `json:"ancestors"`
 	// Referenced has the tables that the guards of references and old IDs read.
-	Referenced []uint32 `json:"referenced,omitempty"`
+	Referenced         []uint32            `json:"referenced,omitempty"`
+	CrossingReferences []crossingReference `json:"crossing_references,omitempty"`
 	// HasEnforcedAncestors is true if the table has a parent, and foreign keys enforce every link to its ancestors.
 	HasEnforcedAncestors bool `json:"has_enforced_ancestors,omitempty"`
 	// HasFallbackDescendants makes a change of any tenant's row matter to the exporting tenants.

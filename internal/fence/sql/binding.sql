@@ -113,6 +113,9 @@ BEGIN
     IF NOT relations.is_complete THEN -- Every row would be dangling.
         bound := jsonb_set(jsonb_set(bound, '{templates, is_dangling}', '"false"'), '{templates, parent_owners}', '"NULL::text[]"', false);
     END IF;
+    IF bound ? 'crossing_references' THEN
+        bound := jsonb_set(bound, '{templates, referenced_owners}', to_jsonb(cellshift.join_crossing_references(fenced, bound_columns)));
+    END IF;
     operand_values := cellshift.render_operands(bound -> 'operands', 'cellshift_image', NULL);
     RETURN bound || (SELECT jsonb_object_agg(key, format(value, VARIADIC operand_values)) FROM jsonb_each_text(bound -> 'templates'));
 END $$;

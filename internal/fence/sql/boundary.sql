@@ -60,6 +60,20 @@ BEGIN
     RETURN filtered;
 END $$;
 
+-- The template for an array with the owner of each row that a row references. A column whose foreign key a migration has
+-- dropped references nothing, and can already have another type. bound_columns is as in bind_record.
+CREATE OR REPLACE FUNCTION cellshift.join_crossing_references(fenced cellshift.fenced_table, bound_columns jsonb) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    constrained_columns text[] := ARRAY(SELECT cellshift.quote_name(attname) FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+        WHERE contype = 'f' AND conrelid = ANY (ARRAY(SELECT cellshift.list_members(fenced.relation))));
+BEGIN
+    RETURN (SELECT 'ARRAY[' || string_agg(CASE WHEN NOT reference ? 'foreign_key_column'
+            OR bound_columns -> cellshift.quote_name(reference ->> 'foreign_key_column') ->> 'bound_name' = ANY (constrained_columns)
+            THEN reference ->> 'owner' ELSE 'NULL::pg_catalog.text' END, ', ' ORDER BY reference_index) || ']'
+        FROM jsonb_array_elements(fenced.definition -> 'crossing_references') WITH ORDINALITY AS elements(reference, reference_index));
+END $$;
+
 -- The body of a function with the parameters of a guard. recovery handles SQL that does not match the catalog.
 CREATE OR REPLACE FUNCTION cellshift.render_boundary_rule(bound jsonb, is_reference text, recovery text) RETURNS text
 LANGUAGE sql STABLE RETURN cellshift.render_handler(cellshift.render_statements(bound, concat(CASE WHEN bound -> 'templates' ? 'referenced_owners' THEN $template$

@@ -11,6 +11,7 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/closure"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // boundaryBatchSize bounds the records that one step of checkBoundaryWrites reads.
@@ -55,6 +56,21 @@ func (run *run) checkCellBoundaryWrites(ctx context.Context, endpoint *cells.End
 		err = endpoint.Reads.Use(ctx, func(conn *pgx.Conn) error { return fence.DeleteBoundaryWrites(ctx, conn, run.Lease, writes) })
 		if err != nil || len(writes) < boundaryBatchSize {
 			return nil, err
+		}
+	}
+}
+
+// pruneBoundaryWrites keeps the records of harmless writes from accumulating while no gate runs, as in reverse replication.
+func (run *run) pruneBoundaryWrites(ctx context.Context) error {
+	for {
+		if err := pg.Sleep(ctx, closureValidity); err != nil {
+			return err
+		}
+		if run.GetSpecification().GetCutoverAllowed() {
+			continue
+		}
+		if _, err := run.checkBoundaryWrites(ctx); err != nil {
+			run.Logger.Debug("the records of boundary writes remain", "error", err) // The gate reports it.
 		}
 	}
 }

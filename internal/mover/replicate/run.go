@@ -126,6 +126,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		group.Go(func() error { return run.auditCopy(ctx) })
 		group.Go(func() error { return loop.edges.ServeHolds(ctx) })
 		group.Go(func() error { return run.checkChunks(ctx) })
+		group.Go(func() error { return run.pruneBoundaryWrites(ctx) })
 		return loop.runSteps(ctx)
 	})
 	err = group.Wait()

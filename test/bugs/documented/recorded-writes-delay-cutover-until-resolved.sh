@@ -26,4 +26,8 @@ run_on_target "UPDATE plan SET price = 20 WHERE id = 3" || exit
 run_cutover 120s
 stop_writer
 expect_equal "attachments" "$acknowledged_count" "$(run_on_router "SELECT count(*) FROM attachment")"
+run_on_cells "UPDATE plan SET price = 40 WHERE id <= 3000"
+for dsn in "$CELL_1_DSN" "$CELL_2_DSN"; do
+  wait_until 90 has_result "$dsn" "SELECT count(*) FROM cellshift.boundary_write" 0 || record_failure "the records of harmless writes remain during reverse replication"
+done
 finish_case
