@@ -157,7 +157,7 @@ func (worker *replicator) lockReplica(ctx context.Context) error {
 // followHome returns only with an error.
 func (worker *replicator) followHome(ctx context.Context) (err error) {
 	// The timeout releases the snapshot and the table locks of a mover that hangs.
-	worker.home, err = openSession(ctx, worker.Home, getLockTimeoutSQL(worker.failureCount)+"SET idle_in_transaction_session_timeout = '5min'")
+	worker.home, err = openSession(ctx, worker.Home, getLockTimeoutSQL(0)+"SET idle_in_transaction_session_timeout = '5min'")
 	if err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ func (worker *replicator) followHome(ctx context.Context) (err error) {
 	return pg.RunOnPrimary(ctx, worker.Home.DSN, worker.home, func(ctx context.Context, _ pg.Identity) error {
 		for {
 			if err := worker.synchronize(ctx); err != nil {
-				return err
+				return errors.Join(err, worker.acknowledgeBlockingReinsertion(ctx, err))
 			}
 			if worker.failureCount > 0 {
 				if _, err := worker.replica.Exec(ctx, getLockTimeoutSQL(0)); err != nil {

@@ -3,6 +3,11 @@ package global
 import (
 	"context"
 	"fmt"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // report is what the home must learn from a batch. See cellshift.admit_global_insertion.
@@ -34,7 +39,25 @@ func (batch *batch) prepareReport(ctx context.Context) error {
 	return nil
 }
 
-// sendReport must follow the replica's commit. A replica that cannot synchronize so never sets the flag, which would stop all its references.
+// acknowledgeBlockingReinsertion follows a batch that has failed with cause. If that was a lock on the home, its holder can be waiting for this replica's flag.
+func (worker *replicator) acknowledgeBlockingReinsertion(ctx context.Context, cause error) error {
+	const failedTransactionStatus = 'E'
+	if !pg.HasCode(cause, pgerrcode.LockNotAvailable) || worker.home.PgConn().TxStatus() != failedTransactionStatus {
+		return nil
+	}
+	for _, conn := range []*pgx.Conn{worker.home, worker.replica} {
+		if _, err := conn.Exec(ctx, "ROLLBACK"); err != nil {
+			return err
+		}
+	}
+	empty := &batch{replicator: worker}
+	if err := empty.prepareReport(ctx); err != nil || !empty.report.isAnnounced {
+		return err
+	}
+	return empty.sendReport(ctx)
+}
+
+// sendReport clears the flag only after the replica's commit. A replica that cannot apply a batch never sets the flag, which would stop all its references.
 func (batch *batch) sendReport(ctx context.Context) error {
 	if batch.report.isAnnounced || !batch.hasClearFlag {
 		if _, err := batch.replica.Exec(ctx, `SELECT setval('cellshift.global_reinsertion_flag', $1::boolean::int)
@@ -46,7 +69,7 @@ func (batch *batch) sendReport(ctx context.Context) error {
 	if !batch.report.isOutdated && !batch.report.isAnnounced {
 		return nil
 	}
-	_, err := batch.home.Exec(ctx, `SELECT cellshift.report_global_replica($1, $2, $3)`, batch.Replica.Name, batch.to.Snapshot, batch.report.reinsertionNumber)
+	_, err := batch.home.Exec(ctx, `SELECT cellshift.report_global_replica($1, nullif($2, '')::pg_snapshot, $3)`, batch.Replica.Name, batch.to.Snapshot, batch.report.reinsertionNumber)
 	if err != nil {
 		return fmt.Errorf("report the position of cell %s to the home: %w", batch.Replica.Name, err)
 	}

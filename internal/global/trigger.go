@@ -61,7 +61,7 @@ BEGIN
         IF current_setting('cellshift.global_checked_table', true) IS DISTINCT FROM root::oid::text THEN
             PERFORM cellshift.check_global_deletion_triggers(root, @cascaded_tables@), set_config('cellshift.global_checked_table', root::oid::text, true);
         END IF;
-        PERFORM ` + markDeletionSQL + `, set_config('cellshift.global_deleting_statement', extract(epoch FROM statement_timestamp())::text, true);
+        PERFORM ` + markDeletionSQL + `;
         -- The AFTER triggers of a statement follow all of its BEFORE triggers, so they log one number.
         IF pg_trigger_depth() = 1 OR deletion_number IS NULL THEN
             PERFORM set_config('cellshift.global_deletion_number', nextval('cellshift.global_deletion_number')::text, true);

@@ -55,7 +55,7 @@ type modelClient struct {
 	random  *rand.Rand
 	conns   map[domain.TenantKey]*pgx.Conn
 	step    atomic.Int64
-	// isMoving suspends the merges, because each write of a trigger to a move's copy repeats its verification.
+	// isMoving suspends the merges. A trigger's write to a move's copy repeats its verification, and the home refuses one to its own copy.
 	isMoving *atomic.Bool
 	emails   map[int]string
 	tokens   map[int]int64
@@ -218,11 +218,11 @@ func TestCellsEqualTheModel(t *testing.T) {
 	}
 	rand.New(rand.NewPCG(*modelSeed, modelClientCount)).Shuffle(len(faults), func(left, right int) { faults[left], faults[right] = faults[right], faults[left] })
 	waitForSteps()
-	for index, move := range []string{"start 1 --to cell-2 --wait", "start 2 --to cell-2 --wait", "revert 1"} {
+	for index, move := range []string{"start 2 --to cell-2 --wait", "start 1 --to cell-2 --wait", "revert 1"} {
 		runMove := func() {
 			isMoving.Store(true)
 			c.MustRun(strings.Fields("move " + move)...)
-			isMoving.Store(false)
+			isMoving.Store(c.GetRoute("1").GetCell() != "cell-1")
 		}
 		for _, event := range []func(){faults[2*index], runMove, faults[2*index+1]} {
 			event()

@@ -82,11 +82,6 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.is_global_replicator() RETURNS boolean
 LANGUAGE sql STABLE RETURN CASE WHEN current_setting('cellshift.global_replicator', true) = 'on' THEN cellshift.is_mover_session() ELSE false END;
 
--- Home: true in the fence's trigger for a write of an application's trigger, in a client's statement that deletes a referenced global row.
--- The tenant's owner repeats that deletion with its triggers.
-CREATE OR REPLACE FUNCTION cellshift.is_global_deletion_trigger() RETURNS boolean
-LANGUAGE sql STABLE RETURN pg_trigger_depth() > 1 AND current_setting('cellshift.global_deleting_statement', true) IS NOT DISTINCT FROM extract(epoch FROM statement_timestamp())::text;
-
 -- The sequences that supply the columns of root. One that also supplies a tenants' table is omitted: each cell issues from its own share of it.
 CREATE OR REPLACE FUNCTION cellshift.list_global_sequences(root regclass) RETURNS TABLE (sequence_oid oid, column_number integer)
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$
@@ -178,8 +173,8 @@ BEGIN
 END $$;
 
 -- A key that is deleted and inserted again names the old row on a replica, whose deletion would remove the references to the new one.
--- So the insertion waits until every replica has applied the deletion. If it cannot, because the deletion is its own or its snapshot
--- is fixed, it announces itself: it holds get_global_reinsertion_lock, and waits until every replica has set global_reinsertion_flag.
+-- So the insertion waits until every replica has applied the deletion. If it cannot, because the deletion is its own, its snapshot is fixed
+-- or its locks stop the replicas, it announces itself: it holds get_global_reinsertion_lock, and waits until every replica has set global_reinsertion_flag.
 -- Home: returns when no replica can take a deleted row of root for a new one, whose referenced values have key_hashes.
 CREATE OR REPLACE FUNCTION cellshift.admit_global_insertion(root regclass, key_hashes bigint[]) RETURNS void
 LANGUAGE plpgsql SET enable_seqscan = off AS $$
@@ -203,7 +198,7 @@ BEGIN
         SELECT bool_or(transaction_id = pg_current_xact_id()) INTO is_own_deletion FROM cellshift.global_deleted_key
         WHERE relation = root AND key_hash = ANY (key_hashes) AND NOT cellshift.is_applied_by_replicas(transaction_id);
         EXIT WHEN is_own_deletion IS NULL OR pg_sequence_last_value('cellshift.global_acknowledged_reinsertion') >= announced_number;
-        IF announced_number IS NULL AND (is_own_deletion OR has_fixed_snapshot) THEN
+        IF announced_number IS NULL AND (is_own_deletion OR has_fixed_snapshot OR clock_timestamp() > start_time + interval '1 s') THEN
             PERFORM pg_advisory_xact_lock_shared(cellshift.get_global_reinsertion_lock());
             announced_number := set_config('cellshift.global_reinsertion', nextval('cellshift.global_reinsertion')::text, true);
         ELSIF clock_timestamp() > start_time + interval '5 s' THEN
@@ -214,14 +209,14 @@ BEGIN
     END LOOP;
 END $$;
 
--- Home: records that a replica has applied applied_snapshot, and has set its flag for the reinsertions up to flagged_number.
+-- Home: records that a replica has applied applied_snapshot, unless that is NULL, and has set its flag for the reinsertions up to flagged_number.
 CREATE OR REPLACE FUNCTION cellshift.report_global_replica(replica_name text, applied_snapshot pg_snapshot, flagged_number bigint) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     -- A lost report is repeated.
     PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock(cellshift.get_named_lock('cellshift global replicas'));
     INSERT INTO cellshift.global_replica VALUES (replica_name, applied_snapshot, flagged_number)
-    ON CONFLICT (cell_name) DO UPDATE SET home_snapshot = applied_snapshot, reinsertion_number = flagged_number;
+    ON CONFLICT (cell_name) DO UPDATE SET home_snapshot = coalesce(applied_snapshot, global_replica.home_snapshot), reinsertion_number = flagged_number;
     PERFORM setval('cellshift.global_acknowledged_reinsertion', min(reinsertion_number)) FROM cellshift.global_replica;
 END $$;
 

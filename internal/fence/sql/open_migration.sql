@@ -8,13 +8,13 @@ DECLARE
     digest text := encode(sha256(convert_to(tenant_key, 'SQL_ASCII')), 'hex');
 BEGIN
     PERFORM FROM cellshift.open_migration WHERE id = current_setting('cellshift.migration', true) FOR SHARE;
-    IF NOT FOUND AND NOT cellshift.is_global_replicator() AND NOT cellshift.is_global_deletion_trigger() THEN
+    IF NOT FOUND AND NOT cellshift.is_global_replicator() THEN
         RETURN false;
     END IF;
     -- A mover can delete the record of any other transaction before this one commits.
     IF (strpos(recorded_digests, digest) > 0) IS NOT TRUE THEN
         INSERT INTO cellshift.cascaded_change VALUES (tenant_key);
-        INSERT INTO cellshift.migrated_copy (tenant) SELECT tenant_key WHERE NOT cellshift.is_global_replicator() AND NOT cellshift.is_global_deletion_trigger();
+        INSERT INTO cellshift.migrated_copy (tenant) SELECT tenant_key WHERE NOT cellshift.is_global_replicator();
         PERFORM set_config('cellshift.migrated_tenants', concat(recorded_digests, digest), true);
     END IF;
     RETURN true;
