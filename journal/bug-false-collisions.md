@@ -6,8 +6,8 @@
 
 **Cause.** Every conflicting row that was not the import's own counted as a resident's.
 
-**Fix.** The fence records the shared rows that `cellshift migrate` inserts, and a job assigns to its copy those that only the copy references. A collision with the copy of another tenant of the same source is retried, since the source's own constraint proves that row outdated.
+**Fix.** The fence records the shared rows that `cellshift migrate` inserts, and a job assigns to its copy those that only the copy references. A collision with the copy of another tenant of the same source is retried, since the source's own constraint proves that row outdated. The first version only retried, so two tenants that had exchanged rows blocked each other. Such a round now commits its deletions first.
 
-**Cost and limits.** Two tenants that exchange rows, or a move that stays paused, still fail the move, after the timeout of a recurring error.
+**Cost and limits.** If two tenants exchange unique values, both moves wait until the operator aborts one.
 
-**Test.** `documented/migration-with-shared-row-fails-move.sh` and `documented/transfer-between-moving-tenants-fails-move.sh` in `test/bugs`.
+**Test.** `documented/migration-with-shared-row-fails-move.sh` and `documented/transfer-between-moving-tenants-fails-move.sh` in `test/bugs`; `TestRowChangesOwnerBetweenTwoMovingTenants`.

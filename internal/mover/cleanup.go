@@ -188,6 +188,9 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 		if err := deletion.DeletePreservedRows(ctx); err != nil {
 			return err
 		}
+		if err := job.removeCopyFromViews(ctx, target); err != nil {
+			return err
+		}
 	} else if err := deletion.DeleteDanglingRows(ctx); err != nil {
 		return err
 	}

@@ -4,42 +4,75 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
 )
+
+// errOutdatedCopy is a collision that ends when another move has applied its changes.
+var errOutdatedCopy = errors.New("transient collision")
 
 // collisionError is an ErrUnmovable that is caused by a row of the target.
 type collisionError struct {
 	error
+	tableName string
 	// ownerSQL is an expression, on the target, for that row's tenant.
 	ownerSQL string
 }
 
 func (err *collisionError) Unwrap() error { return err.error }
 
-// classifyCollision returns err, or a transient error if the colliding row is the copy of another tenant of the source.
+// classifyCollision returns err, or a BlockedError if the colliding row is the copy of another tenant of the source.
 // The source's constraints exclude a collision of those two, so that row is outdated, and its own move will remove it.
 func (applier *Applier) classifyCollision(ctx context.Context, err error) error {
 	collision, isCollision := errors.AsType[*collisionError](err)
 	if !isCollision {
 		return err
 	}
-	var owner string
-	var isOutdated bool
-	if queryErr := applier.useConnections(ctx, func(source, target *pgx.Conn) error {
-		err := target.QueryRow(ctx, fmt.Sprintf(`SELECT coalesce((SELECT tenant FROM cellshift.ownership WHERE state = 'importing' AND tenant = (%s) COLLATE "C" AND tenant <> %s), '')`,
-			collision.ownerSQL, pg.QuoteLiteral(applier.Lease.Tenant)), pgx.QueryExecModeExec).Scan(&owner)
-		if err != nil || owner == "" {
+	var owner domain.TenantKey
+	var others []domain.TenantKey
+	if queryErr := applier.useConnections(ctx, func(source, target *pgx.Conn) (err error) {
+		if others, err = fence.ListCoReplicatedTenants(ctx, source, target, applier.Lease.Tenant); err != nil || len(others) == 0 {
 			return err
 		}
-		return source.QueryRow(ctx, "SELECT cellshift.get_state($1) IS NOT DISTINCT FROM 'exporting'", owner).Scan(&isOutdated)
+		return target.QueryRow(ctx, "SELECT coalesce("+collision.ownerSQL+", '')", pgx.QueryExecModeExec).Scan(&owner)
 	}); queryErr != nil {
 		return fmt.Errorf("find the tenant of a colliding row: %w", queryErr)
 	}
-	if isOutdated {
-		return fmt.Errorf("the copy of tenant %s on the target still has a row or a unique value that has passed to this tenant; the move of tenant %[1]s must apply that change first", owner)
+	if !slices.Contains(others, owner) {
+		return err
 	}
-	return err
+	return &BlockedError{Cause: fmt.Errorf("%w: the target's copy of tenant %q has an outdated row of %s with a unique value of this tenant: "+
+		"that tenant's replication must catch up; resume its move if it is paused, or abort or purge it", errOutdatedCopy, owner, collision.tableName)}
+}
+
+// deleteDepartedRows applies those keys of transfers that the tenant no longer has. If two moving tenants have
+// exchanged rows, each round collides with the other's copy, and would otherwise never commit its own deletions.
+func (applier *Applier) deleteDepartedRows(ctx context.Context, snapshot pg.SnapshotID, markerSQL string, transfers [][]item) error {
+	for _, whole := range slices.Concat(transfers...) {
+		for _, part := range whole.divideNullableKeys() {
+			var owned []changelog.Key
+			err := applier.Source.Use(ctx, func(source *pgx.Conn) (err error) {
+				owned, err = part.table.listOwnedKeys(ctx, source, snapshot, part.keys)
+				return err
+			})
+			slices.Sort(owned)
+			part.keys = slices.DeleteFunc(slices.Clone(part.keys), func(key changelog.Key) bool {
+				_, isOwned := slices.BinarySearch(owned, key)
+				return isOwned
+			})
+			if err == nil && len(part.keys) > 0 {
+				err = applier.runResolvingConflicts(ctx, transfer{snapshot: snapshot, items: []item{part}, markerSQL: markerSQL})
+			}
+			if err != nil {
+				return fmt.Errorf("delete the rows of %s that have left the tenant: %w", part.table.GetName(), err)
+			}
+		}
+	}
+	return nil
 }

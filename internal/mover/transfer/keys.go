@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -56,6 +57,9 @@ func (applier *Applier) StartReplacement(ctx context.Context, snapshot pg.Snapsh
 		defer close(replacement.ended)
 		if len(transfers) > 0 {
 			replacement.err = applier.runKeyTransfers(ctx, applier.replaceSnapshotForTest(ctx, snapshot), markerSQL, transfers, replacement.commits)
+		}
+		if errors.Is(replacement.err, errOutdatedCopy) {
+			replacement.err = cmp.Or(applier.deleteDepartedRows(ctx, snapshot, markerSQL, transfers), replacement.err)
 		}
 	}()
 	return replacement
