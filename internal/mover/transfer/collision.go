@@ -47,7 +47,7 @@ func (applier *Applier) classifyCollision(ctx context.Context, err error) error 
 	if !slices.Contains(others, owner) {
 		return err
 	}
-	return &BlockedError{Cause: fmt.Errorf("%w: the target's copy of tenant %q has an outdated row of %s with a unique value of this tenant: "+
+	return &BlockedError{Cause: fmt.Errorf("%w: a row or a unique value has passed to this tenant from tenant %q, whose copy on the target is outdated in %s: "+
 		"that tenant's replication must catch up; resume its move if it is paused, or abort or purge it", errOutdatedCopy, owner, collision.tableName)}
 }
 

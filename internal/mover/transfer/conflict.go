@@ -141,7 +141,7 @@ func (table *Table) checkCollision(ctx context.Context, target *pgx.Conn, index 
 	if table.Target.IsAssigned {
 		remedy += "; if both are one row that several tenants use, " + assignment.Conflict{Table: table.Target.Table}.GetRemedy()
 	}
-	return &collisionError{ownerSQL: pg.QuoteLiteral(owner), error: fmt.Errorf("%w: collision on constraint %s of %s: (%s) = %s belongs to a row on the target that is not the tenant's; %s",
+	return &collisionError{tableName: table.GetName(), ownerSQL: pg.QuoteLiteral(owner), error: fmt.Errorf("%w: collision on constraint %s of %s: (%s) = %s belongs to a row on the target that is not the tenant's; %s",
 		ErrUnmovable, index.Name, table.GetName(), expressions, value, remedy)}
 }
 
