@@ -180,8 +180,11 @@ func (assigner Assigner) listNeighbourQueries(root *tenancy.Table, filter tenanc
 		for _, reference := range tenancy.ListBindingReferences(table.References) {
 			addQuery(table, reference.Parent, reference.GetJoinCondition(nearAlias, farAlias))
 		}
-		for _, reference := range tenancy.ListBindingReferences(table.ReferencedBy) {
-			addQuery(table, reference.Child, reference.GetJoinCondition(farAlias, nearAlias))
+		// Every referrer but a descendant uses the row, also one that has no tenant or may dangle.
+		for _, reference := range table.ReferencedBy {
+			if reference.Link == nil || reference.Child.GetAssignedRoot() == nil {
+				addQuery(table, reference.Child, reference.GetJoinCondition(farAlias, nearAlias))
+			}
 		}
 	}
 	return queries

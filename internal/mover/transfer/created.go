@@ -2,7 +2,9 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -37,7 +39,7 @@ func (applier *Applier) CopyCreatedRows(ctx context.Context, table *Table, creat
 			err = applier.requireEqualRows(ctx, table, present)
 		}
 		if err == nil && len(missing) > 0 {
-			err = applier.insertSharedRows(ctx, table, table.Source.Key, missing)
+			err = applier.insertCreatedRows(ctx, table, missing)
 		}
 		if err == nil {
 			err = applier.UseTarget(ctx, func(conn *pgx.Conn) error {
@@ -52,14 +54,35 @@ func (applier *Applier) CopyCreatedRows(ctx context.Context, table *Table, creat
 	return nil
 }
 
+// insertCreatedRows omits each row whose unique value the target has under another key, since neither row can be changed.
+// It stays on the source. If the tenant references it, SettleReferences reports the collision.
+func (applier *Applier) insertCreatedRows(ctx context.Context, table *Table, keys []changelog.Key) error {
+	err := applier.insertSharedRows(ctx, table, table.Source.Key, keys)
+	if _, isCollision := errors.AsType[*collisionError](err); !isCollision {
+		return err
+	}
+	if len(keys) == 1 {
+		slog.Warn("an immutable row that the tenant has created is not copied, because the target has its unique value", "tenant", applier.Lease.Tenant, "table", table.GetName(), "key", keys[0].GetValues())
+		return nil
+	}
+	if err := applier.insertCreatedRows(ctx, table, keys[:len(keys)/2]); err != nil {
+		return err
+	}
+	return applier.insertCreatedRows(ctx, table, keys[len(keys)/2:])
+}
+
 // requireEqualRows fails if the target has a row of its own, with other values, for one of the keys of created rows.
+// It ignores the columns that a reference's `compare` omits.
 func (applier *Applier) requireEqualRows(ctx context.Context, table *Table, keys []changelog.Key) error {
 	if !table.Source.KeyIsUnique {
 		return nil
 	}
+	columns := slices.DeleteFunc(slices.Clone(table.copyColumns), func(column tenancy.Column) bool {
+		return slices.ContainsFunc(table.Source.ReferencedBy, func(reference *tenancy.Reference) bool { return !slices.Contains(reference.ComparedColumns, column) })
+	})
 	getDigestsSQL := func(side Side, predicate string) string {
 		return fmt.Sprintf("SELECT encode(sha256(convert_to(ROW(%s)::text, 'SQL_ASCII')), 'hex') || %s %s",
-			JoinColumns(table.copyColumns, side.GetValueSQL), side.GetKeySQL(side.Key), side.getFromSQL(side.getKeyPredicate(side.Key, keys)+" AND "+predicate))
+			JoinColumns(columns, side.GetValueSQL), side.GetKeySQL(side.Key), side.getFromSQL(side.getKeyPredicate(side.Key, keys)+" AND "+predicate))
 	}
 	stored, err := queryKeys(ctx, applier.Target, getDigestsSQL(table.Target, "NOT "+table.Target.getCopiedPredicate(Alias)))
 	if err != nil || len(stored) == 0 {
