@@ -207,6 +207,7 @@ func TestWriteIsRefusedWhileACutoverCannotBeDecided(t *testing.T) {
 	e.MustRun("move", "start", "1", "--to", "cell-2")
 	e.WaitForFailpoint("cutover/after-seal")
 	e.WaitForFailpoint("controller/before-recovery-decide")
+	e.Suspend("cell-2") // Otherwise the router voids the attempt there.
 
 	startTime := time.Now()
 	_, err := writer.Exec(t.Context(), writeSQL, 100, 1)
@@ -217,6 +218,7 @@ func TestWriteIsRefusedWhileACutoverCannotBeDecided(t *testing.T) {
 	_, err = neighbour.Exec(t.Context(), writeSQL, 400, 2)
 	require.NoError(t, err)
 
+	e.Resume("cell-2")
 	e.Resume("controller-1")
 	e.Resume("mover-1")
 	e.WaitForPhase("1", cellshiftv1.Phase_PHASE_MOVED)
