@@ -113,6 +113,8 @@ func getErrorTimeout(err error, workDuration time.Duration, isReady bool) time.D
 	switch {
 	case pg.HasCode(err, pgerrcode.DiskFull) && !isReady:
 		return diskFullTimeout
+	case errors.Is(err, transfer.ErrClaimedKey):
+		return minServerErrorTimeout
 	case transfer.IsDataError(err):
 		return min(max(workDuration, minDataErrorTimeout), maxErrorTimeout)
 	case pg.IsStatementRefused(err):

@@ -136,6 +136,6 @@ func newParentCollisionError(parent *Table, link *tenancy.ParentLink, key []byte
 	link = targetLinks[slices.IndexFunc(targetLinks, func(other *tenancy.ParentLink) bool {
 		return other.Child.Name == link.Child.Name && other.ParentColumn.Name == link.ParentColumn.Name
 	})]
-	return &collisionError{tableName: parent.GetName(), ownerSQL: link.GetKeyClaimantExpression(pg.QuoteLiteral(string(key)) + "::text"), error: fmt.Errorf("%w: collision on %s: (%s) = (%s), the parent of rows in %s, belongs to a row on the target that is not the tenant's; change one of the rows, or start again with --on-collision isolate",
+	return &collisionError{isParentKey: true, tableName: parent.GetName(), ownerSQL: link.GetKeyClaimantExpression(pg.QuoteLiteral(string(key)) + "::text"), error: fmt.Errorf("%w: collision on %s: (%s) = (%s), the parent of rows in %s, belongs to a row on the target that is not the tenant's; change one of the rows, or start again with --on-collision isolate",
 		ErrUnmovable, parent.getConstraintLabel(link.ParentColumn), link.ParentColumn.Name, key, link.Child.Name)}
 }

@@ -17,17 +17,23 @@ import (
 // errOutdatedCopy is a collision that ends when another move has applied its changes.
 var errOutdatedCopy = errors.New("transient collision")
 
+// ErrClaimedKey is a collision with a parent key of another move from the same source. That move releases
+// the key of a deleted parent only after a restart, so the error need not end.
+var ErrClaimedKey = errors.New("collision with a parent key of another move")
+
 // collisionError is an ErrUnmovable that is caused by a row of the target.
 type collisionError struct {
 	error
 	tableName string
+	// isParentKey is true if the cause can be a claim instead of a row.
+	isParentKey bool
 	// ownerSQL is an expression, on the target, for that row's tenant.
 	ownerSQL string
 }
 
 func (err *collisionError) Unwrap() error { return err.error }
 
-// classifyCollision returns err, or a BlockedError if the colliding row is the copy of another tenant of the source.
+// classifyCollision returns err, or a BlockedError or ErrClaimedKey if the colliding row is the copy of another tenant of the source.
 // The source's constraints exclude a collision of those two, so that row is outdated, and its own move will remove it.
 func (applier *Applier) classifyCollision(ctx context.Context, err error) error {
 	collision, isCollision := errors.AsType[*collisionError](err)
@@ -46,6 +52,9 @@ func (applier *Applier) classifyCollision(ctx context.Context, err error) error 
 	}
 	if !slices.Contains(others, owner) {
 		return err
+	}
+	if collision.isParentKey {
+		return fmt.Errorf("%w: a row of %s has passed to this tenant from tenant %q, whose move still holds its key; pause and resume that move, or repeat this one afterwards", ErrClaimedKey, collision.tableName, owner)
 	}
 	return &BlockedError{Cause: fmt.Errorf("%w: a row or a unique value has passed to this tenant from tenant %q, whose copy on the target is outdated in %s: "+
 		"that tenant's replication must catch up; resume its move if it is paused, or abort or purge it", errOutdatedCopy, owner, collision.tableName)}
