@@ -64,7 +64,10 @@ func ListContinuousTables(ctx context.Context, applier *transfer.Applier, curren
 	}
 	return tables, applier.UseTarget(ctx, func(conn *pgx.Conn) error {
 		// A release without copy audits has stored no baseline. Its reverse job has verified a table after each such event.
-		err := current.insertRecords(ctx, conn, lease, `NOT EXISTS (SELECT FROM cellshift.copy_audit_baseline WHERE tenant = $1 AND epoch = $2)
+		// It has logged other columns for a table without a unique key.
+		keyed := maps.Clone(current)
+		maps.DeleteFunc(keyed, func(name string, _ TableVersion) bool { return owned[name] == nil || !owned[name].Source.KeyIsUnique })
+		err := keyed.insertRecords(ctx, conn, lease, `NOT EXISTS (SELECT FROM cellshift.copy_audit_baseline WHERE tenant = $1 AND epoch = $2)
 			AND (SELECT bool_and(verified_signature <> '') FROM cellshift.chunk c WHERE c.tenant = $1 AND c.epoch = $2 AND c.relation = baseline.relation)`)
 		if err != nil {
 			return err
