@@ -196,6 +196,16 @@ func TestPromisesHoldWhileRoutersAndCellsFail(t *testing.T) {
 
 func TestWriteIsRefusedWhileACutoverCannotBeDecided(t *testing.T) {
 	t.Parallel()
+	checkWriteInAbandonedAttempt(t, true)
+}
+
+func TestWriteIsRefusedOrAppliedWhileOnlyARouterCanEndTheAttempt(t *testing.T) {
+	t.Parallel()
+	checkWriteInAbandonedAttempt(t, false)
+}
+
+// checkWriteInAbandonedAttempt suspends the mover and the controller after the seal. Unless the target is suspended too, the router can void the attempt there.
+func checkWriteInAbandonedAttempt(t *testing.T, suspendsTarget bool) {
 	expectedWait := 2 * maxWait // This allows for a loaded machine.
 	if *testcluster.ChecksTimeLimits {
 		expectedWait = maxWait
@@ -207,22 +217,30 @@ func TestWriteIsRefusedWhileACutoverCannotBeDecided(t *testing.T) {
 	e.MustRun("move", "start", "1", "--to", "cell-2")
 	e.WaitForFailpoint("cutover/after-seal")
 	e.WaitForFailpoint("controller/before-recovery-decide")
-	e.Suspend("cell-2") // Otherwise the router voids the attempt there.
+	if suspendsTarget {
+		e.Suspend("cell-2")
+	}
 
 	startTime := time.Now()
 	_, err := writer.Exec(t.Context(), writeSQL, 100, 1)
 	waitDuration := time.Since(startTime)
-	t.Logf("refused after %s", waitDuration)
-	require.ErrorContains(t, err, "SQLSTATE 40001")
+	t.Logf("result after %s: %v", waitDuration, err)
+	expectedValue := 2
+	if err != nil || suspendsTarget {
+		require.ErrorContains(t, err, "SQLSTATE 40001")
+		expectedValue = 1
+	}
 	require.Less(t, waitDuration, expectedWait)
 	_, err = neighbour.Exec(t.Context(), writeSQL, 400, 2)
 	require.NoError(t, err)
 
-	e.Resume("cell-2")
+	if suspendsTarget {
+		e.Resume("cell-2")
+	}
 	e.Resume("controller-1")
 	e.Resume("mover-1")
 	e.WaitForPhase("1", cellshiftv1.Phase_PHASE_MOVED)
 	var value int
 	require.NoError(t, writer.QueryRow(t.Context(), writeSQL, 100, 3).Scan(&value))
-	require.Equal(t, 1, value, "the refused write was not applied")
+	require.Equal(t, expectedValue, value, "the write was applied only if it succeeded")
 }
