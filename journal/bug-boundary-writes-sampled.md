@@ -23,3 +23,6 @@
 **Test.** `internal/fence/boundary_test.go`, and in `test/bugs/documented`: `row-without-tenant-*`, `null-owner-*`, `late-n*`, `polymorphic-*`, `reference-row-*`, `row-joining-*`, `*-foreign-key-blocks-*`, `new-key-adopts-*`, `extension-table-*` and `recorded-writes-*`.
 
 **Open.** A row without an owner from before the move, or from a session that names no tenant, stays unless it references the tenant or has an undeclared type. A revert does not search for residents' dangling references.
+
+**A fault of this fix.** The pause now reads the target twice at once, and its pool often had one connection, so a login added eight round trips or timed the attempt out.
+`TestPauseTakesSevenRoundTripsOfTheMover` needed up to ten cutovers, and failed once. The mover now opens or renews the pause's connections just before each attempt.

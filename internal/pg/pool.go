@@ -123,11 +123,8 @@ func WithoutPing(ctx context.Context) context.Context {
 // connectionHoldTime exceeds the time in which concurrent goroutines all start to acquire a connection.
 const connectionHoldTime = 2 * time.Millisecond
 
-// OpenConnections tries to give the pool at least count connections, so that later callers need not wait for a login.
+// OpenConnections tries to give the pool at least count connections whose idle time begins now, so that later callers need not wait for a login.
 func (pool *Pool) OpenConnections(ctx context.Context, count int) error {
-	if statistics := pool.pool.Stat(); statistics.TotalConns() >= min(int32(count), statistics.MaxConns()) { //nolint:gosec // A small number.
-		return nil
-	}
 	var group errgroup.Group
 	for range count {
 		group.Go(func() error { return pool.Use(ctx, func(*pgx.Conn) error { return Sleep(ctx, connectionHoldTime) }) })

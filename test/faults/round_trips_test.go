@@ -97,7 +97,7 @@ func (e *environment) findPauseSteps(expected map[string]int, firstID int) map[s
 		steps[text] = lockstep.FindStep(text) - lockstep.FindStep("cellshift.freeze(")
 	}
 	if !maps.Equal(steps, expected) {
-		e.t.Log(steps, lockstep.FormatRequests(lockstep.FindStep("cellshift.freeze("), lockstep.FindStep("cellshift.activate(")))
+		e.t.Log(steps, lockstep.FormatRequests(lockstep.FindStep("cellshift.freeze("), lockstep.FindStep("cellshift.freeze(")+16))
 	}
 	return steps
 }

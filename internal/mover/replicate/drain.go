@@ -17,6 +17,9 @@ import (
 // warmChecksLifetime is how long the connections of warmDrainChecks are expected to keep their caches.
 const warmChecksLifetime = time.Second
 
+// targetReaderCount is the number of concurrent reads of the target in a pause: of its boundary writes, and of the final round's keys.
+const targetReaderCount = 2
+
 // warmDrainChecks runs the checks of the pause, whose first execution on a connection, or after an ANALYZE, takes up to
 // ten times as long. Each runs twice at once, because another job or the periodic check can occupy one connection.
 func (loop *roundLoop) warmDrainChecks(ctx context.Context) {
@@ -24,6 +27,10 @@ func (loop *roundLoop) warmDrainChecks(ctx context.Context) {
 	for _, check := range slices.Repeat(drainChecks, 2) {
 		checks.Go(func() { _ = check(loop.run, ctx) }) // The drain reports any error.
 	}
+	checks.Wait()
+	// A login in the pause would take eight round trips, and an idle connection can have expired since the preparation.
+	checks.Go(func() { _ = loop.target.Reads.OpenConnections(ctx, targetReaderCount) })
+	checks.Go(func() { _ = loop.applier.OpenConnections(ctx) })
 	checks.Wait()
 	loop.checksWarmedAt = time.Now()
 }
