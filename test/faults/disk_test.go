@@ -25,6 +25,8 @@ func (e *environment) listNamesWithDisks() []string {
 // mounts are possible, gives each process a file system of its own.
 func (e *environment) prepareDisks() {
 	require.NoError(e.t, e.Stop(e.t.Context()))
+	// A cell measures its free space with df, which must reach the mount point by its absolute path.
+	require.NoError(e.t, os.Chmod(e.Directory, 0o711))
 	for _, name := range e.listNamesWithDisks() {
 		directory, backup := e.GetDataDirectory(name), e.getBackupDirectory(name)
 		require.NoError(e.t, os.Rename(directory, backup))
