@@ -96,6 +96,7 @@ var (
 		"direct_reads",
 		"owner_commands",
 		"global",
+		"global_scope",
 		"privileges",
 	)
 	runtimeDigest = getDigest(runtimeSQL)

@@ -54,13 +54,34 @@ func (strict strictColumns) listDeletionBlockers(references []*tenancy.Reference
 	return blockers
 }
 
-// listCascadedTables returns the quoted names of the tables from which the cascades of references delete rows.
-func listCascadedTables(references []*tenancy.Reference) (names []string) {
+// listReachedTables returns the tables on which a deletion runs action, through references or the cascades that follow them.
+func listReachedTables(references []*tenancy.Reference, action tenancy.ReferentialAction) (tables []*tenancy.Table) {
 	references = slices.Clone(references)
 	for index := 0; index < len(references); index++ {
-		if current := references[index]; current.ForeignKey != nil && current.ForeignKey.OnDelete == tenancy.ActionCascade {
-			names = sliceutil.AppendDistinct(names, current.Child.Name.Quote())
+		current := references[index]
+		if current.ForeignKey == nil {
+			continue
+		}
+		if current.ForeignKey.OnDelete == action {
+			tables = sliceutil.AppendDistinct(tables, current.Child)
+		}
+		if current.ForeignKey.OnDelete == tenancy.ActionCascade {
 			references = sliceutil.AppendDistinct(references, current.Child.ReferencedBy...)
+		}
+	}
+	return tables
+}
+
+// listCascadedTables returns the quoted names of the tables from which the cascades of references delete rows.
+func listCascadedTables(references []*tenancy.Reference) []string {
+	return sliceutil.Map(listReachedTables(references, tenancy.ActionCascade), func(table *tenancy.Table) string { return table.Name.Quote() })
+}
+
+// listLocalTables returns the quoted names of the local tables among listReachedTables.
+func listLocalTables(references []*tenancy.Reference, action tenancy.ReferentialAction) (names []string) {
+	for _, table := range listReachedTables(references, action) {
+		if table.Kind == tenancy.KindLocal {
+			names = append(names, table.Name.Quote())
 		}
 	}
 	return names

@@ -1,8 +1,10 @@
 package global
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -13,7 +15,7 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// A move's copy lags behind the owner, so a referential action on it can remove rows that the owner keeps, and the fence then
+// A move's copy lags behind the owner, so a referential action or a deleted row's trigger can remove rows that the owner keeps, and the fence then
 // voids the copy's verification. An exempt copy is skipped instead: the owner runs the action, and a round copies the result.
 // That requires an owner that logs the action, and a later round. Neither is certain during a cutover attempt.
 
@@ -25,17 +27,24 @@ const markDeletionSQL = `pg_advisory_xact_lock_shared(cellshift.get_global_delet
 
 // exemptionSource locks the exemption, so that a snapshot from before its revocation fails. If a migration has renamed what it reads, it skips no row.
 const exemptionSource = `
+-- @events@
 DECLARE
     tenant_key text;
+    is_action boolean;
 BEGIN
-    IF current_setting('cellshift.deletes_global_rows', true) = 'on' AND cellshift.has_import() THEN
+    IF ` + isDeletingSQL + ` AND cellshift.has_import() THEN
         BEGIN
-            tenant_key := CASE WHEN @is_action@ THEN coalesce(@owner@, @claimant@) END;
+            is_action := (@is_action@) IS TRUE;
+            IF is_action OR cellshift.get_writer_scope() IN ('global', 'tentative') THEN
+                tenant_key := CASE WHEN TG_OP = 'INSERT' THEN @new_tenant@ WHEN is_action OR TG_OP = 'DELETE' OR @old_tenant@ = @new_tenant@ THEN @old_tenant@ END;
+            END IF;
         EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception THEN
             tenant_key := NULL;
         END;
         PERFORM FROM cellshift.global_exempt_copy WHERE tenant = tenant_key COLLATE "C" FOR KEY SHARE;
         IF FOUND AND cellshift.get_state(tenant_key) = 'importing' THEN
+            PERFORM cellshift.admit_repeated_write(tenant_key) WHERE NOT is_action;
+            ` + closeScopeSQL + `
             RETURN NULL;
         END IF;
     END IF;
@@ -45,8 +54,9 @@ BEGIN
     RETURN NEW;
 END`
 
-// listExemptionTriggers returns what an owned table needs on every cell if it has a foreign key with an action to a global table.
-func listExemptionTriggers(table *tenancy.Table) []trigger {
+// listExemptionTriggers returns what an owned table needs on every cell if it has a foreign key with an action to a global table,
+// or if a global table's deletion trigger writes it.
+func (application applicationTriggers) listExemptionTriggers(table *tenancy.Table) []trigger {
 	var events, conditions []string
 	for _, action := range []struct {
 		onDelete  tenancy.ReferentialAction
@@ -64,10 +74,15 @@ func listExemptionTriggers(table *tenancy.Table) []trigger {
 			events = append(events, action.operation)
 		}
 	}
+	if slices.Contains(application.writtenTableNames, table.Name.Name) {
+		events = []string{"INSERT", "DELETE", "UPDATE"}
+	}
 	if table.Kind != tenancy.KindOwned || len(events) == 0 {
 		return nil
 	}
-	source := pg.FormatSQL(exemptionSource, pg.Operands{"is_action": strings.Join(conditions, " OR "), "owner": table.GetOwnerExpression("OLD"), "claimant": table.GetClaimantExpression("OLD")})
+	source := pg.FormatSQL(exemptionSource, pg.Operands{
+		"events": strings.Join(events, ", "), "is_action": cmp.Or(strings.Join(conditions, " OR "), "false"), "old_tenant": formatTenant(table, "OLD"), "new_tenant": formatTenant(table, "NEW"),
+	})
 	return []trigger{{exemptionTriggerName, "BEFORE " + strings.Join(events, " OR "), "ROW WHEN (pg_catalog.pg_trigger_depth() > 0)", source}}
 }
 

@@ -19,7 +19,7 @@ import (
 
 // installedTriggersSQL omits the function of a trigger that is disabled, also on a partition, or that the table's owner cannot clone.
 const installedTriggersSQL = `
-	SELECT tgrelid, tgrelid::regclass::text, tgname::text, CASE WHEN has_function_privilege(relowner, tgfoid, 'EXECUTE')
+	SELECT tgrelid, tgrelid::regclass::text, tgname::text, tgfoid::regprocedure::text, CASE WHEN has_function_privilege(relowner, tgfoid, 'EXECUTE')
 		AND NOT EXISTS (SELECT FROM pg_trigger clone WHERE clone.tgname = t.tgname AND clone.tgenabled <> t.tgenabled
 			AND clone.tgrelid = ANY (ARRAY(SELECT cellshift.list_members(t.tgrelid))))
 		THEN proname || tgenabled::text ELSE '' END
@@ -31,7 +31,7 @@ const createTriggerSQL = `
 	REVOKE ALL ON FUNCTION cellshift.@function@ FROM PUBLIC;
 	SELECT cellshift.execute_ddl('GRANT EXECUTE ON FUNCTION cellshift.@function@ TO ' || relowner::regrole) FROM pg_class WHERE oid = @oid@;
 	SET LOCAL cellshift.is_installing = on;
-	CREATE OR REPLACE TRIGGER @name@ @events@ ON @table@ FOR EACH @level@ EXECUTE FUNCTION cellshift.@function@();
+	CREATE @kind@ TRIGGER @name@ @events@ ON @table@ @deferral@ FOR EACH @level@ EXECUTE FUNCTION cellshift.@function@();
 	SELECT cellshift.enable_trigger(@oid@, @name_literal@, 'A') WHERE '@mode@' = 'A';`
 
 // registerTableSQL recognizes a table that a migration has put in the place of a replicated one, or has created after its rule.
@@ -58,8 +58,8 @@ const dropUnusedFunctionsSQL = `
 	WHERE pronamespace = 'cellshift'::regnamespace AND starts_with(proname, 'global_trigger_') AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = pg_proc.oid);`
 
 type installedTrigger struct {
-	OID                     uint32
-	Table, Name, Definition string
+	OID                               uint32
+	Table, Name, Function, Definition string
 }
 
 // Install makes the cell called name the home or a replica of the global tables of schema, or neither if there are none.
@@ -85,6 +85,13 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 			return fmt.Errorf("read the constraints of foreign key columns: %w", err)
 		}
 	}
+	var application applicationTriggers
+	if home != "" {
+		oids := sliceutil.Map(ListTables(schema), func(table *tenancy.Table) uint32 { return table.OID })
+		if err := conn.QueryRow(ctx, applicationTriggersSQL, oids).Scan(&application.groups, &application.writtenTableNames); err != nil {
+			return fmt.Errorf("read the application's triggers: %w", err)
+		}
+	}
 	fragments := pg.Operands{"home": pg.QuoteLiteral(home), "is_home": strconv.FormatBool(home == name),
 		"missing": pg.QuoteArray(sliceutil.Map(schema.Missing, tenancy.TableName.String)),
 		"names":   pg.QuoteArray(append(sliceutil.Map(schema.Missing, tenancy.TableName.Quote), sliceutil.Map(ListTables(schema), func(table *tenancy.Table) string { return table.Name.Quote() })...))}
@@ -98,7 +105,8 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		if table.Kind == tenancy.KindGlobal {
 			failures = append(failures, checkTable(table))
 		}
-		if script := getTableSQL(table, listTriggers(table, home, name, strict), installed, definitions); script != "" {
+		expected := slices.Concat(listTriggers(table, home, name, strict), application.listExemptionTriggers(table), application.listScopeTriggers(table))
+		if script := getTableSQL(table, expected, installed, definitions); script != "" {
 			if err := fence.ExecuteDDL(ctx, conn, script); err != nil {
 				failures = append(failures, fmt.Errorf("install the triggers for global tables on %s: %w", table.Name, err))
 			}
@@ -121,16 +129,19 @@ func listTriggers(table *tenancy.Table, home, name domain.CellName, strict stric
 	case isGlobal && table.KeyIsUnique:
 		return listHomeTriggers(table, strict)
 	case home != name:
-		return append(listReferenceTriggers(table), listExemptionTriggers(table)...)
+		return listReferenceTriggers(table)
 	}
-	return listExemptionTriggers(table)
+	return nil
 }
 
 // getTableSQL returns the statements that give table the expected triggers and definition, or "" if it has them.
 func getTableSQL(table *tenancy.Table, expected []trigger, installed []installedTrigger, definitions map[uint32]definition) (script string) {
 	oid := formatOID(table.OID)
 	for _, current := range installed {
-		if current.OID == table.OID && !slices.ContainsFunc(expected, func(other trigger) bool { return other.name == current.Name }) {
+		if current.OID == table.OID && !slices.ContainsFunc(expected, func(other trigger) bool {
+			// A constraint trigger cannot be replaced.
+			return other.name == current.Name && (!other.isDeferred() || current.Definition == other.getFunctionName()+other.getMode())
+		}) {
 			script += current.getDropSQL()
 		}
 	}
@@ -139,7 +150,12 @@ func getTableSQL(table *tenancy.Table, expected []trigger, installed []installed
 		if !slices.ContainsFunc(installed, func(other installedTrigger) bool {
 			return other.OID == table.OID && other.Name == current.name && other.Definition == function+current.getMode()
 		}) {
+			kind, deferral := "OR REPLACE", ""
+			if current.isDeferred() {
+				kind, deferral = "CONSTRAINT", "INITIALLY DEFERRED"
+			}
 			script += pg.FormatSQL(createTriggerSQL, pg.Operands{
+				"kind": kind, "deferral": deferral,
 				"function": function, "source": pg.QuoteLiteral(current.source), "oid": oid, "table": table.Name.Quote(), "mode": current.getMode(),
 				"name": pg.QuoteIdentifier(current.name), "name_literal": pg.QuoteLiteral(current.name), "events": current.events, "level": current.level,
 			})
@@ -161,6 +177,10 @@ func getTableSQL(table *tenancy.Table, expected []trigger, installed []installed
 }
 
 func (installed installedTrigger) getDropSQL() string {
+	if isScopeTrigger(installed.Name) {
+		// alter_trigger accepts only names that start with cellshift_. No other trigger has this function.
+		return fmt.Sprintf("SELECT cellshift.execute_ddl(%s);", pg.QuoteLiteral("DROP FUNCTION IF EXISTS "+installed.Function+" CASCADE"))
+	}
 	return fmt.Sprintf("SELECT cellshift.alter_trigger(%s, %s, 'DROP TRIGGER');", pg.QuoteLiteral(installed.Table), pg.QuoteLiteral(installed.Name))
 }
 

@@ -15,6 +15,9 @@ import (
 // referenceTriggerName is capitalized so that the trigger fires before those of foreign keys, whose names start with "RI_".
 const referenceTriggerName = "Cellshift_global_reference"
 
+// deferredTriggerSuffix ends the name of a constraint trigger that fires at the commit.
+const deferredTriggerSuffix = "_deferred"
+
 // trigger is one that a table needs.
 type trigger struct {
 	name, events, level, source string
@@ -25,9 +28,13 @@ func (expected trigger) getFunctionName() string {
 	return fmt.Sprintf("global_trigger_%.16x", sha256.Sum256([]byte(expected.source)))
 }
 
+func (expected trigger) isDeferred() bool {
+	return strings.HasSuffix(expected.name, deferredTriggerSuffix)
+}
+
 // getMode returns the value of pg_trigger.tgenabled. Like a foreign key, a trigger on a referencing table does not fire in replica role.
 func (expected trigger) getMode() string {
-	if expected.name == referenceTriggerName || expected.name == exemptionTriggerName {
+	if expected.name == referenceTriggerName || expected.name == exemptionTriggerName || isScopeTrigger(expected.name) {
 		return "O"
 	}
 	return "A"
@@ -59,7 +66,8 @@ BEGIN
                 ERRCODE = 'object_not_in_prerequisite_state', HINT = @deletion_remedy@;
         END IF;
         IF current_setting('cellshift.global_checked_table', true) IS DISTINCT FROM root::oid::text THEN
-            PERFORM cellshift.check_global_deletion_triggers(root, @cascaded_tables@), set_config('cellshift.global_checked_table', root::oid::text, true);
+            PERFORM cellshift.check_global_deletion_triggers(root, @cascaded_tables@), cellshift.check_global_deletion_writes(root, @deleted_local_tables@, @updated_local_tables@),
+                set_config('cellshift.global_checked_table', root::oid::text, true);
         END IF;
         PERFORM ` + markDeletionSQL + `;
         -- The AFTER triggers of a statement follow all of its BEFORE triggers, so they log one number.
@@ -115,7 +123,8 @@ BEGIN
     IF NOT cellshift.is_global_replicator() THEN
         PERFORM cellshift.admit_replica_write(root, @home@);
         PERFORM cellshift.advance_global_sequences(root) WHERE TG_OP = 'INSERT' AND TG_LEVEL = 'STATEMENT';
-    ELSIF pg_trigger_depth() > 1 THEN
+    ELSIF pg_trigger_depth() > 1 AND TG_LEVEL = 'ROW' THEN
+        ` + closeScopeSQL + `
         RETURN NULL;
     END IF;
     IF TG_OP = 'DELETE' THEN
@@ -176,6 +185,7 @@ func listHomeTriggers(table *tenancy.Table, strict strictColumns) []trigger {
 		"old_key": formatValues(key, "OLD"), "new_key": formatValues(key, "NEW"),
 		"old_referenced": formatValues(referenced, "OLD"), "new_referenced": formatValues(referenced, "NEW"),
 		"old_hashes": formatHashes(referrers, "OLD"), "new_hashes": formatHashes(referrers, "NEW"), "cascaded_tables": pg.QuoteArray(listCascadedTables(referrers)),
+		"deleted_local_tables": pg.QuoteArray(listLocalTables(referrers, tenancy.ActionCascade)), "updated_local_tables": pg.QuoteArray(listLocalTables(referrers, tenancy.ActionSetNull)),
 	})
 	triggers := []trigger{
 		{"cellshift_global_log", "AFTER INSERT OR UPDATE OR DELETE", "ROW", source},

@@ -55,11 +55,9 @@ type modelClient struct {
 	random  *rand.Rand
 	conns   map[domain.TenantKey]*pgx.Conn
 	step    atomic.Int64
-	// isMoving suspends the merges. A trigger's write to a move's copy repeats its verification, and the home refuses one to its own copy.
-	isMoving *atomic.Bool
-	emails   map[int]string
-	tokens   map[int]int64
-	members  map[int]modelMember
+	emails  map[int]string
+	tokens  map[int]int64
+	members map[int]modelMember
 }
 
 // executeSQL repeats sql, which is idempotent, until it is acknowledged.
@@ -132,7 +130,7 @@ func (client *modelClient) runStep(ctx context.Context) error {
 		return client.writeHome(ctx, client.deleteUser(id, 0))
 	case choice < 7:
 		return client.writeHome(ctx, client.deleteUser(id, 0)+client.insertUser(id))
-	case choice < 9 && otherID != 0 && !client.isMoving.Load():
+	case choice < 9 && otherID != 0:
 		return client.writeHome(ctx, client.deleteUser(id, otherID))
 	case choice < 10 && otherID != 0:
 		client.emails[id], client.emails[otherID] = client.emails[otherID], client.emails[id]
@@ -171,12 +169,12 @@ func TestCellsEqualTheModel(t *testing.T) {
 	pgtest.Exec(t, c.GetAppDSN(3), "INSERT INTO orgs VALUES (2)")
 	c.RegisterCells(modelFile)
 
-	var isStopped, isMoving atomic.Bool
+	var isStopped atomic.Bool
 	running, ctx := errgroup.WithContext(t.Context())
 	t.Cleanup(func() { _ = running.Wait() }) // The test reports the error, unless it has failed before.
 	clients := make([]*modelClient, modelClientCount)
 	for index := range clients {
-		client := &modelClient{cluster: c, index: index, isMoving: &isMoving, random: rand.New(rand.NewPCG(*modelSeed, uint64(index))),
+		client := &modelClient{cluster: c, index: index, random: rand.New(rand.NewPCG(*modelSeed, uint64(index))),
 			conns: map[domain.TenantKey]*pgx.Conn{}, emails: map[int]string{}, tokens: map[int]int64{}, members: map[int]modelMember{}}
 		clients[index] = client
 		running.Go(func() (err error) {
@@ -218,12 +216,8 @@ func TestCellsEqualTheModel(t *testing.T) {
 	}
 	rand.New(rand.NewPCG(*modelSeed, modelClientCount)).Shuffle(len(faults), func(left, right int) { faults[left], faults[right] = faults[right], faults[left] })
 	waitForSteps()
-	for index, move := range []string{"start 2 --to cell-2 --wait", "start 1 --to cell-2 --wait", "revert 1"} {
-		runMove := func() {
-			isMoving.Store(true)
-			c.MustRun(strings.Fields("move " + move)...)
-			isMoving.Store(c.GetRoute("1").GetCell() != "cell-1")
-		}
+	for index, move := range []string{"start 1 --to cell-2 --wait", "start 2 --to cell-2 --wait", "revert 1"} {
+		runMove := func() { c.MustRun(strings.Fields("move " + move)...) }
 		for _, event := range []func(){faults[2*index], runMove, faults[2*index+1]} {
 			event()
 			waitForSteps()

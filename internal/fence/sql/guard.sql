@@ -157,8 +157,8 @@ DECLARE
     old_tenants text[];
     new_tenants text[];
 BEGIN
-    IF old_owner IS DISTINCT FROM new_owner AND current_setting('cellshift.migration', true) <> ''
-        AND (is_reparented OR leaf <> root AND cellshift.may_have_changed_partitions(root)) THEN
+    IF old_owner IS DISTINCT FROM new_owner AND (is_reparented AND cellshift.get_writer_scope() IS NOT NULL OR current_setting('cellshift.migration', true) <> ''
+        AND (is_reparented OR leaf <> root AND cellshift.may_have_changed_partitions(root))) THEN
         PERFORM cellshift.refuse_migrated_transfer(root, old_owner, old_is_dangling, new_owner);
     END IF;
     IF old_links <> '{}' AND cellshift.has_fenced_rows() THEN

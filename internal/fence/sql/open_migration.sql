@@ -1,4 +1,4 @@
--- True if this session belongs to the open migration, or runs the referential actions of a deleted global row. It may then change the tenant's fenced copy. The change
+-- True if this session belongs to the open migration, or the tenant's owner repeats its write for a deleted global row. It may then change the tenant's fenced copy. The change
 -- voids the copy's verification. The row lock makes the end of the migration wait for this transaction.
 CREATE OR REPLACE FUNCTION cellshift.admit_migration(tenant_key text) RETURNS boolean
 LANGUAGE plpgsql AS $$
@@ -6,15 +6,17 @@ DECLARE
     -- The digests of the tenants that this transaction has recorded. A rollback discards a digest together with its record.
     recorded_digests text := current_setting('cellshift.migrated_tenants', true);
     digest text := encode(sha256(convert_to(tenant_key, 'SQL_ASCII')), 'hex');
+    is_migration boolean;
 BEGIN
     PERFORM FROM cellshift.open_migration WHERE id = current_setting('cellshift.migration', true) FOR SHARE;
-    IF NOT FOUND AND NOT cellshift.is_global_replicator() THEN
+    is_migration := FOUND;
+    IF NOT is_migration AND NOT cellshift.admit_repeated_write(tenant_key) THEN
         RETURN false;
     END IF;
     -- A mover can delete the record of any other transaction before this one commits.
     IF (strpos(recorded_digests, digest) > 0) IS NOT TRUE THEN
         INSERT INTO cellshift.cascaded_change VALUES (tenant_key);
-        INSERT INTO cellshift.migrated_copy (tenant) SELECT tenant_key WHERE NOT cellshift.is_global_replicator();
+        INSERT INTO cellshift.migrated_copy (tenant) SELECT tenant_key WHERE is_migration;
         PERFORM set_config('cellshift.migrated_tenants', concat(recorded_digests, digest), true);
     END IF;
     RETURN true;
@@ -26,7 +28,7 @@ CREATE OR REPLACE FUNCTION cellshift.may_have_changed_partitions(root oid) RETUR
 LANGUAGE sql RETURN NOT current_setting('track_counts')::boolean OR (
     SELECT bool_or(pg_stat_get_xact_tuples_inserted(relid) > 0) AND bool_or(pg_stat_get_xact_tuples_deleted(relid) > 0) FROM pg_partition_tree(root));
 
--- Refuses a migration's UPDATE that gives a row to a fenced copy, or takes one from it. The tenant's owner lacks the
+-- Refuses an UPDATE, of a migration or a global deletion's trigger, that gives a row to a fenced copy, or takes one from it. The tenant's owner lacks the
 -- former, so a mover would delete it, and the latter would be on two cells.
 CREATE OR REPLACE FUNCTION cellshift.refuse_migrated_transfer(root regclass, old_owner text, old_is_dangling boolean, new_owner text) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -36,6 +38,8 @@ BEGIN
     -- Under foreign keys, a row has an absent parent only while ON UPDATE CASCADE follows that parent's new key.
     IF tenant_key IS NULL OR old_is_dangling AND (SELECT definition ? 'has_enforced_ancestors' FROM cellshift.fenced_table WHERE relation = root) THEN
         RETURN;
+    ELSIF cellshift.get_writer_scope() IS NOT NULL THEN
+        PERFORM cellshift.raise_refusal(tenant_key, cellshift.get_state(tenant_key));
     END IF;
     RAISE EXCEPTION 'this migration changes the tenant of a row of table % from % to %, but this cell has only a copy of tenant %',
         root, coalesce(old_owner, 'none'), coalesce(new_owner, 'none'), tenant_key USING ERRCODE = 'object_not_in_prerequisite_state',

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Tenant 1 has moved from the replica cell-1 to the home. The replica repeats the deletion of a global user, which cascades to a row of the
 # local table deposit, whose trigger adds to org.credit. The tenant's owner has no such row, so no trigger fires there.
-# Expected: the deposit remains, or the owner has the credit. CONTROL=1 deletes the user before the move.
+# Expected: the deposit remains, or the owner has the credit. CONTROL=1 deletes the deposit and the trigger before the move.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/global_fixture.bash"
 GLOBAL_HOME=cell-2
@@ -14,7 +14,7 @@ run_on_cells 'ALTER TABLE org ADD credit int DEFAULT 0; CREATE TABLE deposit(use
 apply_tenancy_file 'public.users: global' 'public.deposit: local'
 { cellshift cell add cell-2 --dsn "$CELL_2_DSN" && cellshift cell add cell-1 --dsn "$CELL_1_DSN"; } >/dev/null || exit
 run_on_home "INSERT INTO users VALUES (1, 'a@example.com')" && wait_for_source && run_as_tenant 1 "INSERT INTO deposit VALUES (1, 1, 50)" || exit
-if [ "${CONTROL:-0}" = 1 ]; then run_on_home "DELETE FROM users" && wait_for_source || exit; fi
+if [ "${CONTROL:-0}" = 1 ]; then run_on_source "DELETE FROM deposit" && run_on_cells "DROP TRIGGER add_credit ON deposit" || exit; fi
 start_ready_move
 run_cutover
 

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Tenant 1 has moved away from the home. There, the deletion of a global user cascades to a row of the local table deposit,
 # whose trigger adds to org.credit. The tenant's owner has no such row, so its repetition of the deletion fires no trigger.
-# Expected: the deletion is refused, or the owner has the credit. CONTROL=1 deletes the user before the move.
+# Expected: the deletion is refused, or the owner has the credit. CONTROL=1 deletes the deposit and the trigger before the move.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/global_fixture.bash"
 start_cluster
@@ -11,7 +11,7 @@ run_on_cells 'ALTER TABLE org ADD credit int DEFAULT 0; CREATE TABLE deposit(use
   CREATE TRIGGER add_credit AFTER DELETE ON deposit FOR EACH ROW EXECUTE FUNCTION add_credit()'
 register_global_cells 'public.deposit: local'
 run_on_home "INSERT INTO users VALUES (1, 'a@example.com'); INSERT INTO deposit VALUES (1, 1, 50)" || exit
-if [ "${CONTROL:-0}" = 1 ]; then run_on_home "DELETE FROM users" || exit; fi
+if [ "${CONTROL:-0}" = 1 ]; then run_on_source "DELETE FROM deposit" && run_on_cells "DROP TRIGGER add_credit ON deposit" || exit; fi
 start_ready_move
 run_cutover
 

@@ -1,0 +1,100 @@
+-- Every cell runs the deletion of a referenced global row, with the application's triggers. Such a trigger may write a tenant's fenced copy only
+-- if the tenant's owner makes the same write: the trigger is one of the deleted row, or of a row of that copy. The owner lacks any other row.
+--
+-- Package global puts one trigger before the application's and one after them. They record a scope for their trigger depth:
+--
+--   global       A deleted global row.
+--   tentative    A global row whose deletion a BEFORE trigger can still skip.
+--   tenant KEY   A row of that tenant.
+--   changed      A statement on an owned table, or a row whose parent is gone. It stands for each copy that the transaction has changed.
+--   any          The same on a replica, where the fence can see the copy's rows only after this trigger, and a refusal would stop the replica.
+--
+-- cellshift.trigger_scopes is a JSON object from a depth to its scope, and from the negated depth to a tenant whose copy a tentative scope has written.
+CREATE OR REPLACE FUNCTION cellshift.get_trigger_scopes() RETURNS jsonb
+LANGUAGE sql STABLE RETURN coalesce(nullif(current_setting('cellshift.trigger_scopes', true), ''), '{}')::jsonb;
+
+-- The scope of the trigger whose statement has fired the calling trigger.
+CREATE OR REPLACE FUNCTION cellshift.get_writer_scope() RETURNS text
+LANGUAGE sql STABLE RETURN cellshift.get_trigger_scopes() ->> (pg_trigger_depth() - 1)::text;
+
+-- Replaces the scope of the calling trigger's depth. A NULL scope admits nothing. A tentative one that was never closed has skipped its deletion.
+CREATE OR REPLACE FUNCTION cellshift.open_trigger_scope(scope text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    scopes jsonb := cellshift.get_trigger_scopes();
+    written_tenant text := scopes ->> (-pg_trigger_depth())::text;
+BEGIN
+    IF written_tenant IS NOT NULL THEN
+        PERFORM cellshift.raise_refusal(written_tenant, cellshift.get_state(written_tenant));
+    END IF;
+    PERFORM set_config('cellshift.trigger_scopes', (scopes || jsonb_build_object(pg_trigger_depth(), scope))::text, true);
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.close_trigger_scope() RETURNS text
+LANGUAGE sql RETURN set_config('cellshift.trigger_scopes', (cellshift.get_trigger_scopes() - ARRAY[pg_trigger_depth(), -pg_trigger_depth()]::text[])::text, true);
+
+-- True if the tenant's owner also makes the write that has fired the calling trigger.
+CREATE OR REPLACE FUNCTION cellshift.admit_repeated_write(tenant_key text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+    writer_depth integer := pg_trigger_depth() - 1;
+    scope text := cellshift.get_writer_scope();
+BEGIN
+    IF writer_depth <= 0 OR current_setting('session_replication_role') = 'replica' THEN
+        -- A referential action, which admit_cascade recognizes on the home, or a global table's trigger that fires on every replica.
+        RETURN cellshift.is_global_replicator();
+    ELSIF scope IS NULL OR NOT EXISTS (TABLE cellshift.global_state) THEN
+        RETURN false;
+    ELSIF scope = 'tentative' THEN
+        PERFORM set_config('cellshift.trigger_scopes', (cellshift.get_trigger_scopes() || jsonb_build_object(-writer_depth, tenant_key))::text, true);
+    ELSIF scope = 'changed' THEN
+        RETURN EXISTS (SELECT FROM cellshift.cascaded_change WHERE tenant = tenant_key COLLATE "C"
+            AND CASE WHEN age(xmin) <= 0 THEN pg_xact_status(cellshift.widen_xid(xmin)) = 'in progress' END);
+    END IF;
+    RETURN scope COLLATE "C" IN ('global', 'tentative', 'any', 'tenant ' || tenant_key);
+END $$;
+
+-- The names of the tables that a function, or one that it calls, reads or writes, as far as their source shows.
+CREATE OR REPLACE FUNCTION cellshift.list_named_tables(function_oid oid) RETURNS TABLE (table_name name, is_written boolean)
+LANGUAGE plpgsql STABLE SET jit = off SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    RETURN QUERY WITH RECURSIVE called(source) AS (
+        SELECT prosrc FROM pg_proc WHERE oid = function_oid
+        UNION
+        SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM called, regexp_matches(source, E'(?:"([^"]+)"|(\\w+))\\s*[(]', 'g') AS parts,
+            LATERAL (SELECT oid, prosrc FROM pg_proc WHERE proname = coalesce(parts[1], lower(parts[2]))::name
+                AND pronamespace <> ALL ('{pg_catalog, cellshift}'::regnamespace[]) OFFSET 0) AS functions
+    )
+    SELECT coalesce(parts[2], lower(parts[3]))::name, parts[1] IS NOT NULL FROM called, regexp_matches(regexp_replace(source COLLATE "default", E'--[^\n]*', '', 'g'),
+        E'\\m(?:(update|delete\\s+from|(?:insert|merge)\\s+into)|from|join|using)\\s+(?:only\\s+)?(?:(?:"[^"]+"|\\w+)[.])?(?:"([^"]+)"|(\\w+))', 'gi') AS parts;
+END $$;
+
+-- Home: refuses a deletion from root whose triggers derive a write of a tenants' table from a local row. That row stays on its cell when the tenant moves.
+-- deleted_tables and updated_tables have the quoted names of the local tables that the referential actions reach.
+CREATE OR REPLACE FUNCTION cellshift.check_global_deletion_writes(root regclass, deleted_tables text[], updated_tables text[]) RETURNS void
+LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    candidate record;
+BEGIN
+    FOR candidate IN
+        SELECT tgname, tgrelid::regclass AS relation, table_oid = root AS is_global, named.*
+        FROM (SELECT root::oid, 8 UNION ALL SELECT to_regclass(unnest(deleted_tables)), 8 UNION ALL SELECT to_regclass(unnest(updated_tables)), 16) AS reached(table_oid, event),
+            cellshift.list_members(table_oid) AS member,
+            LATERAL (SELECT * FROM pg_trigger WHERE tgrelid = member AND tgtype & event <> 0 AND tgenabled IN ('O', 'A') AND NOT tgisinternal AND tgparentid = 0 OFFSET 0) AS triggers,
+            LATERAL (SELECT oid FROM pg_proc WHERE oid = tgfoid AND pronamespace <> 'cellshift'::regnamespace
+                AND strpos(prosrc || pg_get_triggerdef(triggers.oid), 'cellshift.deletes_global_rows') = 0 OFFSET 0) AS functions,
+            LATERAL (SELECT array_agg(table_name) FILTER (WHERE is_written), array_agg(table_name) FILTER (WHERE NOT is_written)
+                FROM cellshift.list_named_tables(functions.oid)) AS named(written_names, read_names)
+    LOOP
+        CONTINUE WHEN NOT EXISTS (SELECT FROM pg_class JOIN cellshift.fenced_table ON relation = oid
+            WHERE relname = ANY (candidate.written_names) AND NOT definition ?| '{is_local, is_reference}');
+        CONTINUE WHEN candidate.is_global AND NOT EXISTS (SELECT FROM pg_class
+            WHERE relname = ANY (candidate.read_names) AND relkind IN ('r', 'p') AND relpersistence <> 't' AND NOT relispartition AND relnamespace <> 'pg_catalog'::regnamespace
+            GROUP BY relname HAVING bool_and(NOT EXISTS (SELECT FROM cellshift.global_table WHERE relation = oid)
+                AND NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = oid AND NOT definition ? 'is_local')));
+        RAISE EXCEPTION 'rows of global table % cannot be deleted, because trigger % on % writes tenants'' rows from local rows, which do not move with a tenant',
+            root, candidate.tgname, candidate.relation USING ERRCODE = 'object_not_in_prerequisite_state',
+            HINT = 'Give the local table an ownership rule in the tenancy file. Or let the trigger omit that write while '
+                'current_setting(''cellshift.deletes_global_rows'', true) is ''on''.';
+    END LOOP;
+END $$;
