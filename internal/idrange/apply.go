@@ -22,11 +22,12 @@ var installTemplate string
 
 var (
 	installDigest = fmt.Sprintf("%.16x", sha256.Sum256([]byte(installTemplate)))
-	installSQL    = strings.Replace(installTemplate, "@digest@", installDigest, 1)
+	installSQL    = strings.NewReplacer("@digest@", installDigest, "@lock_key@", fmt.Sprint(shareLockKey)).Replace(installTemplate)
 )
 
 const uninstallSQL = `
-DROP FUNCTION IF EXISTS cellshift.offset_new_sequences(), cellshift.offset_sequences(oid[]) CASCADE;
+DO $$ BEGIN IF to_regproc('cellshift.define_share_ends') IS NOT NULL THEN PERFORM cellshift.define_share_ends('{}'); END IF; END $$;
+DROP FUNCTION IF EXISTS cellshift.offset_new_sequences(), cellshift.offset_sequences(oid[]), cellshift.wait_for_share_grant(), cellshift.define_share_ends(jsonb) CASCADE;
 DROP TABLE IF EXISTS cellshift.sequence_share, cellshift.sequence_setting`
 
 // shareLockKey is the advisory lock that serialises changes of a cell's shares. It is only taken
@@ -71,14 +72,15 @@ func applyAllocation(ctx context.Context, current *survey, decided allocation) e
 	var unlocked []grant
 	var lockErrors []error
 	for _, granted := range decided.grants {
-		isShortJump := granted.getJump() > 0 && granted.getJump()/granted.sequence.step < 2*minUnlockedStepCount
-		if !isShortJump && (granted.sequence.cacheSize == 1 || granted.getJump() == 0) {
+		// The fence must refuse the inserts of an exceeded share before the sequence has a valid position again.
+		needsLock := granted.getJump() > 0 && (granted.getJump()/granted.sequence.step < 2*minUnlockedStepCount || granted.sequence.hasExceededShare())
+		if !needsLock && (granted.sequence.cacheSize == 1 || granted.getJump() == 0) {
 			unlocked = append(unlocked, granted)
 			continue
 		}
-		switch err := applyLockedGrant(ctx, current, granted); {
+		switch err := applyLockedGrant(ctx, current, granted, decided.enforcedNames); {
 		case err == nil:
-		case isShortJump:
+		case needsLock:
 			lockErrors = append(lockErrors, err)
 		default:
 			// Cached values belong to the cell's previous range, so they are out of order but unique.
@@ -87,25 +89,26 @@ func applyAllocation(ctx context.Context, current *survey, decided allocation) e
 		}
 	}
 
-	if len(decided.grants) == 0 && current.cellIndex == decided.cellIndex && slices.Equal(current.orderedNames, decided.orderedNames) {
-		return nil
-	}
 	batch := newExclusiveBatch()
-	queueGrants(batch, current.holder, unlocked, minUnlockedStepCount)
-	batch.Queue(`UPDATE cellshift.sequence_share SET is_ordered = NOT is_ordered
+	if len(decided.grants) > 0 || current.cellIndex != decided.cellIndex || !slices.Equal(current.orderedNames, decided.orderedNames) {
+		queueGrants(batch, current.holder, unlocked, minUnlockedStepCount)
+		batch.Queue(`UPDATE cellshift.sequence_share SET is_ordered = NOT is_ordered
 		WHERE is_ordered <> COALESCE(sequence_name = ANY($1::text[]), false)`, decided.orderedNames)
-	batch.Queue(`INSERT INTO cellshift.sequence_setting (cell_index) VALUES ($1)
+		batch.Queue(`INSERT INTO cellshift.sequence_setting (cell_index) VALUES ($1)
 		ON CONFLICT (singleton) DO UPDATE SET cell_index = excluded.cell_index`, decided.cellIndex)
+	}
+	queueShareEnds(batch, decided.enforcedNames)
 	return errors.Join(append(lockErrors, current.conn.SendBatch(ctx, batch).Close())...)
 }
 
 // applyLockedGrant blocks nextval during the jump, and discards the values that sessions have cached.
-func applyLockedGrant(ctx context.Context, current *survey, granted grant) error {
+func applyLockedGrant(ctx context.Context, current *survey, granted grant, enforcedNames []string) error {
 	for attempt := 1; ; attempt++ {
 		batch := newExclusiveBatch()
 		batch.Queue(`SELECT set_config('lock_timeout', '20ms', true)`)
 		batch.Queue(pg.GetOwnerCommandSQL(granted.sequence.name, fmt.Sprintf(`ALTER SEQUENCE %s CACHE %d`, granted.sequence.name, granted.sequence.cacheSize), "LOCK SEQUENCE"))
 		queueGrants(batch, current.holder, []grant{granted}, 0)
+		queueShareEnds(batch, enforcedNames)
 		err := current.conn.SendBatch(ctx, batch).Close()
 		if err == nil {
 			return nil

@@ -6,8 +6,8 @@
 // granted again, and a cell only accepts a share above its current one. A crash or a
 // delayed call can therefore waste a range, but cannot cause an overlap.
 //
-// A share is applied with setval. Its end is not a MAXVALUE, so inserts never depend on
-// the authority; a share is replaced when a quarter of it is left.
+// A share is applied with setval, and replaced when a quarter of it is left. Its end is not a
+// MAXVALUE: the fence refuses inserts while a sequence is past it.
 package idrange
 
 import (

@@ -62,9 +62,24 @@ BEGIN
     PERFORM cellshift.offset_sequences(ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass));
 END
 $$;
+
+CREATE OR REPLACE FUNCTION cellshift.wait_for_share_grant() RETURNS void
+LANGUAGE sql AS 'SELECT pg_catalog.pg_advisory_xact_lock_shared(@lock_key@)';
+
+-- Replaces the fence's get_share_ends, unless it returns share_ends already. The caller holds the share lock.
+CREATE OR REPLACE FUNCTION cellshift.define_share_ends(share_ends jsonb) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    source text := format('SELECT %L::pg_catalog.jsonb', share_ends);
+BEGIN
+    IF (SELECT prosrc <> source FROM pg_proc WHERE oid = to_regproc('cellshift.get_share_ends')) THEN
+        PERFORM cellshift.execute_without_event_triggers(format('CREATE OR REPLACE FUNCTION cellshift.get_share_ends() RETURNS jsonb LANGUAGE sql IMMUTABLE AS %L', source));
+    END IF;
+END
+$$;
 -- The digest of this file, by which a later release replaces the functions.
 COMMENT ON FUNCTION cellshift.offset_sequences IS '@digest@';
-REVOKE ALL ON FUNCTION cellshift.offset_sequences, cellshift.offset_new_sequences FROM PUBLIC;
+REVOKE ALL ON FUNCTION cellshift.offset_sequences, cellshift.offset_new_sequences, cellshift.wait_for_share_grant, cellshift.define_share_ends FROM PUBLIC;
 
 -- Event triggers fire in name order, and this one must follow the one that fences a new table.
 DO $$

@@ -65,6 +65,8 @@ type allocation struct {
 	orderedNames []string
 	// exhaustedNames are the sequences that need a share and cannot get one.
 	exhaustedNames []string
+	// enforcedNames are the other sequences, whose shares the fence enforces.
+	enforcedNames []string
 }
 
 type grant struct {
@@ -125,6 +127,9 @@ func (l *ledger) allocateShares(surveys []*survey) (allocations []allocation, in
 				} else {
 					result.exhaustedNames = append(result.exhaustedNames, state.name)
 				}
+			}
+			if !slices.Contains(result.exhaustedNames, state.name) {
+				result.enforcedNames = append(result.enforcedNames, state.name)
 			}
 			if entry.isWide(state) {
 				result.orderedNames = append(result.orderedNames, state.name)

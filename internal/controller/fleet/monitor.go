@@ -161,7 +161,7 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 }
 
 func (m *monitor) runSlowLoop(ctx context.Context, s session) {
-	var maintenance, sampling, shares, predicates, role, hosts schedule
+	var maintenance, sampling, shares, reserves, predicates, role, hosts schedule
 	var activity activityMeter
 	releasedKeys := fence.ReleasedKeyPruner{Conn: s.Conn}
 	// A promoted standby can lack fence rows, so each session registers every tenant again.
@@ -192,6 +192,16 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 				registeredCount = len(claims)
 			}
 			maintenance.postponeStep(start, maintenanceInterval)
+		}
+		if !shares.isDue() && reserves.isDue() {
+			m.runStep(ctx, "sequence reserves", reconcileTimeout, func(ctx context.Context) error {
+				defer reserves.postponeStep(time.Now(), maintenanceInterval)
+				isLow, err := idrange.HasLowReserve(ctx, s)
+				if isLow {
+					shares = schedule{}
+				}
+				return err
+			})
 		}
 		if schema := m.fleet.getInstallation(m.name).schema; schema != nil && shares.isDue() && m.fleet.store.IsAvailable() {
 			m.runStep(ctx, "sequences", time.Minute, func(ctx context.Context) error {

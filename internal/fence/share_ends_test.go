@@ -1,0 +1,113 @@
+package fence_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/idrange/idrangetest"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+const (
+	ticketTable      = "CREATE TABLE ticket (id serial PRIMARY KEY, org_id bigint);"
+	ticketInsert     = "INSERT INTO ticket (org_id) VALUES (1)"
+	reachShareEndSQL = "SELECT setval(sequence_name, last_value) FROM cellshift.sequence_share"
+)
+
+// shareFixture is a cell whose share of the sequence of table ticket is followed by another cell's.
+type shareFixture struct {
+	*fixture
+	store *idrangetest.Store
+}
+
+func newShareFixture(t *testing.T, tables string) shareFixture {
+	f := shareFixture{newFixture(t, tables, ""), &idrangetest.Store{}}
+	require.NoError(t, f.assignShares("cell-1"))
+	require.NoError(t, shareFixture{newFixture(t, tables, ""), f.store}.assignShares("cell-2"))
+	return f
+}
+
+func (f shareFixture) assignShares(name domain.CellName) error {
+	return idrange.AssignShares(f.ctx, f.store, name, map[domain.CellName]domain.DSN{name: f.AdminDSN}, f.schema)
+}
+
+func (f shareFixture) requireExceededShare(sql string) {
+	f.t.Helper()
+	_, err := f.app.Exec(f.ctx, sql)
+	require.True(f.t, pg.HasCode(err, pgerrcode.SequenceGeneratorLimitExceeded), "%s: %v", sql, err)
+}
+
+func (f shareFixture) hasLowReserve() bool {
+	isLow, err := idrange.HasLowReserve(f.ctx, f.admin)
+	require.NoError(f.t, err)
+	return isLow
+}
+
+func TestInsertPastShareIsRefusedUntilNextGrant(t *testing.T) {
+	t.Parallel()
+	for name, tables := range map[string]string{
+		"integer":     ticketTable,
+		"descending":  "CREATE TABLE ticket (id bigint GENERATED ALWAYS AS IDENTITY (INCREMENT -3) PRIMARY KEY, org_id bigint)",
+		"transformed": "CREATE SEQUENCE number; CREATE TABLE ticket (id text PRIMARY KEY DEFAULT 'T-' || nextval('number'), org_id bigint)",
+		"partitioned": `CREATE TABLE ticket (id smallserial PRIMARY KEY, org_id bigint) PARTITION BY HASH (id);
+			CREATE TABLE ticket_0 PARTITION OF ticket FOR VALUES WITH (MODULUS 1, REMAINDER 0)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newShareFixture(t, tables)
+			oldSnapshot := pgtest.Connect(t, f.AppDSN)
+			f.execute(oldSnapshot, ticketInsert)
+			f.execute(oldSnapshot, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM ticket")
+			require.False(t, f.hasLowReserve())
+
+			f.execute(f.admin, reachShareEndSQL)
+			require.True(t, f.hasLowReserve())
+			f.requireExceededShare(ticketInsert)
+			f.execute(f.app, "UPDATE ticket SET org_id = 2")
+
+			require.NoError(t, f.assignShares("cell-1"))
+			require.False(t, f.hasLowReserve())
+			f.execute(f.app, ticketInsert)
+			f.execute(oldSnapshot, ticketInsert+"; COMMIT")
+		})
+	}
+}
+
+func TestOpenTransactionInsertsAfterShareIsReplaced(t *testing.T) {
+	t.Parallel()
+	f := newShareFixture(t, ticketTable)
+	f.execute(f.admin, "SELECT setval(sequence_name, last_value - 10) FROM cellshift.sequence_share")
+	f.execute(f.app, "BEGIN ISOLATION LEVEL REPEATABLE READ;"+ticketInsert+";"+ticketInsert)
+	require.NoError(t, f.assignShares("cell-1"))
+	f.execute(f.app, ticketInsert+"; COMMIT")
+}
+
+func TestGrantWaitsForTransactionThatHasExceededShare(t *testing.T) {
+	t.Parallel()
+	f := newShareFixture(t, ticketTable)
+	f.execute(f.admin, reachShareEndSQL)
+	f.execute(f.app, "BEGIN; SELECT nextval('ticket_id_seq')")
+	require.True(t, pg.HasCode(f.assignShares("cell-1"), pgerrcode.LockNotAvailable))
+	f.requireExceededShare("INSERT INTO ticket VALUES (currval('ticket_id_seq'), 1)")
+}
+
+func TestMigrationOfSequenceCanInsert(t *testing.T) {
+	t.Parallel()
+	f := newShareFixture(t, ticketTable)
+	f.execute(f.app, "ALTER SEQUENCE ticket_id_seq RESTART 1000000000;"+ticketInsert)
+	f.execute(f.app, "DROP SEQUENCE ticket_id_seq CASCADE; INSERT INTO ticket VALUES (1, 1)")
+}
+
+func TestSequenceWithoutUnusedRangeIsNotRefused(t *testing.T) {
+	t.Parallel()
+	f := newShareFixture(t, ticketTable)
+	f.execute(f.app, "SELECT setval('ticket_id_seq', 2147483640)")
+	require.NoError(t, f.assignShares("cell-1"))
+	require.False(t, f.hasLowReserve())
+	f.execute(f.app, ticketInsert)
+}

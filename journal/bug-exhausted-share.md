@@ -1,0 +1,19 @@
+# A cell ran past its share, and issued another cell's IDs
+
+**Found by** the independent check of documented limits. Without a controller, 5,000 inserts passed a `smallint` share of 123 values. A burst between two passes of a running controller, 10 s apart, could do the same.
+
+**Cause.** A share was only a position. Nothing in the cell knew its end.
+
+**Fix.** The fence refuses an insert with `2200H` while a sequence of the table is past its share. The controllers look at the reserves every 0.5 s. They replace an exceeded share only under the sequence's lock, since a statement's triggers run after all of its `nextval` calls and would otherwise see a valid position.
+
+| Rejected by reasoning | Why |
+|---|---|
+| `MAXVALUE` | Every renewal would wait for all transactions that use the sequence. The limit would enter schema dumps, and survive `ALTER SEQUENCE AS bigint`. |
+| Reading `sequence_share` in the trigger | A query per row, and an old snapshot sees the old share with the new position. The ends are a function's constant instead. |
+| Setting the sequence back after a refusal | A value that a client holds could be issued again. |
+
+**Cost.** One function call per inserted row of a table with a share. Without controllers, a table's inserts stop at the end of the share. With them, a statement that needs more than the reserve fails, and its repetition gets a larger share. After a `setval` or a committed `RESTART` to at most 2^32 above the share, inserts fail until the next grant, which waits for open transactions that have used the sequence.
+
+**Not fixed.** `nextval` has no hook, so a `key` sequence that no column owns or has as its default, and an `UPDATE` that draws IDs, are not checked. A sequence for which no range is left is not stopped either: that would make every cell overflow with the first.
+
+**Tests.** `test/bugs/documented/exhausted-share-issues-other-cells-ids.sh`, `internal/fence/share_ends_test.go`.
