@@ -39,7 +39,7 @@ func AssignShares(ctx context.Context, store Store, cellName domain.CellName, ce
 }
 
 // PrepareMove does what AssignShares does for both cells, and makes the target's shares of
-// int8 sequences lie above the source's. See CheckOrder.
+// ordered sequences lie above the source's. See CheckOrder.
 func PrepareMove(ctx context.Context, store Store, source, target domain.CellName, cells map[domain.CellName]domain.DSN, schema *tenancy.Schema) error {
 	return allocator{store, cells, schema}.reconcileFleet(ctx, source, target)
 }

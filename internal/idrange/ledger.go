@@ -61,7 +61,7 @@ type ledgerEntry struct {
 type allocation struct {
 	cellIndex int
 	grants    []grant
-	// orderedNames are the wide sequences, which CheckOrder compares.
+	// orderedNames are the sequences whose shares ascend with a move, which CheckOrder compares.
 	orderedNames []string
 	// exhaustedNames are the sequences that need a share and cannot get one.
 	exhaustedNames []string
@@ -130,9 +130,9 @@ func (l *ledger) allocateShares(surveys []*survey) (allocations []allocation, in
 			}
 			if !slices.Contains(result.exhaustedNames, state.name) {
 				result.enforcedNames = append(result.enforcedNames, state.name)
-			}
-			if entry.isWide(state) {
-				result.orderedNames = append(result.orderedNames, state.name)
+				if entry.canPreserveOrder(state) {
+					result.orderedNames = append(result.orderedNames, state.name)
+				}
 			}
 			lowerBounds[state.sequenceKey] = max(held.last, state.position, state.highestID)
 		}

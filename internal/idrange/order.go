@@ -11,10 +11,10 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// ErrOutOfOrder reports that the target would issue an int8 ID below one that the source has issued.
+// ErrOutOfOrder reports that the target would issue an ID below one that the source has issued.
 var ErrOutOfOrder = errors.New("target sequence is behind the source sequence")
 
-// CheckOrder proves, while the tenant is frozen, that its int8 IDs will keep increasing. That
+// CheckOrder proves, while the tenant is frozen, that its IDs from ordered sequences will keep increasing. That
 // can stop being true after PrepareMove: a move into the source lifts the source's shares, and a
 // promoted standby can lack the target's. On ErrOutOfOrder, call PrepareMove again.
 func CheckOrder(ctx context.Context, source, target pg.Querier) error {
