@@ -73,6 +73,7 @@ var (
 		"admission",
 		"old_ids",
 		"sign_ups",
+		"share_ends",
 		"old_snapshots",
 		"values",
 		"earlier",

@@ -44,7 +44,7 @@ BEGIN
         deferred_branches := concat(CASE WHEN defers_snapshot_guard THEN snapshot_guard.branch END, replica_branch);
         replica_branch := E'\n        WHEN ' || is_replica || ' THEN false';
     END IF;
-    branches := concat(E'\n        WHEN NOT cellshift.require_confirmed_server() THEN false', hidden_parent_guard.branch, sign_up_guard.branch, old_id_guard.branch, creator_guard.branch, CASE
+    branches := concat(E'\n        WHEN NOT cellshift.require_confirmed_server() THEN false', hidden_parent_guard.branch, cellshift.render_share_guard(root), sign_up_guard.branch, old_id_guard.branch, creator_guard.branch, CASE
         WHEN bound ? 'is_immutable' THEN format($sql$
         WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' AND pg_catalog.record_image_eq(OLD, NEW) IS NOT TRUE THEN cellshift.raise_immutable(%L::pg_catalog.oid, TG_OP) IS NULL$sql$, root)
         WHEN bound ? 'is_owned_by_assignment' THEN concat(E'\n        WHEN NOT cellshift.has_assignments()', ' AND NOT ' || is_replica, ' THEN true') END,

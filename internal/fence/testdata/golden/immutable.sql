@@ -6,6 +6,8 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
+        WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.find_exceeded_share(cellshift.parse_share_ends(
+            pg_catalog.jsonb_object_field(cellshift.get_share_ends(), 'OID'))) IS NOT NULL AND cellshift.refuse_exceeded_share('OID') THEN false
         WHEN CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' OR cellshift.has_assignments()
             OR pg_catalog.current_setting('cellshift.checked_tenant', true) OPERATOR(pg_catalog.<>) '' THEN cellshift.record_creator_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' AND pg_catalog.record_image_eq(OLD, NEW) IS NOT TRUE THEN cellshift.raise_immutable('OID'::pg_catalog.oid, TG_OP) IS NULL

@@ -6,6 +6,8 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
+        WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.find_exceeded_share(cellshift.parse_share_ends(
+            pg_catalog.jsonb_object_field(cellshift.get_share_ends(), 'OID'))) IS NOT NULL AND cellshift.refuse_exceeded_share('OID') THEN false
         WHEN CASE WHEN cellshift.has_assignments() AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN cellshift.guard_boundary_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
     END) THEN RETURN no_row; END IF;
     RETURN no_row;

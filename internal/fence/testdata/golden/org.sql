@@ -6,6 +6,8 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
+        WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.find_exceeded_share(cellshift.parse_share_ends(
+            pg_catalog.jsonb_object_field(cellshift.get_share_ends(), 'OID'))) IS NOT NULL AND cellshift.refuse_exceeded_share('OID') THEN false
         WHEN CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN cellshift.record_sign_up_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN true THEN cellshift.admit_write_HASH('OID', COALESCE(NEW."id", OLD."id")::pg_catalog.text, 'f', TG_OP, OLD."id", NEW."id")
     END) THEN RETURN no_row; END IF;

@@ -6,6 +6,8 @@ DECLARE
 BEGIN
     IF (CASE
         WHEN NOT cellshift.require_confirmed_server() THEN false
+        WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.find_exceeded_share(cellshift.parse_share_ends(
+            pg_catalog.jsonb_object_field(cellshift.get_share_ends(), 'OID'))) IS NOT NULL AND cellshift.refuse_exceeded_share('OID') THEN false
         WHEN CASE WHEN cellshift.has_fenced_rows() THEN cellshift.guard_old_snapshot_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN false
         WHEN cellshift.is_bulk_write(TG_RELID) THEN false
