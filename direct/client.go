@@ -19,6 +19,8 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -48,8 +50,14 @@ type Client struct {
 
 	mutex  sync.Mutex
 	routes map[string]route
-	// pools is keyed by the settings that locate a cell. It is nil after Close.
-	pools map[string]*cellPool
+	// pools is nil after Close.
+	pools map[poolKey]*cellPool
+}
+
+type poolKey struct {
+	// location has the settings that locate the cell.
+	location string
+	identity fence.CellIdentity
 }
 
 type route struct {
@@ -79,7 +87,7 @@ func New(config Config) (*Client, error) {
 	if config.RetryTimeout == 0 {
 		config.RetryTimeout = DefaultRetryTimeout
 	}
-	return &Client{config: config, api: api, routes: map[string]route{}, pools: map[string]*cellPool{}}, nil
+	return &Client{config: config, api: api, routes: map[string]route{}, pools: map[poolKey]*cellPool{}}, nil
 }
 
 func isURL(settings string) bool {
@@ -159,14 +167,15 @@ func (client *Client) getPoolLocked(address *cellshiftv1.CellAddress) (*cellPool
 	}
 	location := fmt.Sprintf(" host='%s' port='%s' dbname='%s' target_session_attrs=primary",
 		settingEscaper.Replace(strings.Join(hosts, ",")), settingEscaper.Replace(strings.Join(ports, ",")), settingEscaper.Replace(address.GetDatabase()))
-	if pool, found := client.pools[location]; found {
+	key := poolKey{location: location, identity: fence.CellIdentity{Name: domain.CellName(address.GetName()), ID: address.GetId()}}
+	if pool, found := client.pools[key]; found {
 		return pool, nil
 	}
 	// A later keyword overrides an earlier one.
-	pool, err := newCellPool("connect_timeout=3 " + client.config.ConnectionSettings + location)
+	pool, err := newCellPool("connect_timeout=3 "+client.config.ConnectionSettings+location, key.identity)
 	if err != nil {
 		return nil, errors.New("the cell's address and ConnectionSettings do not form a valid connection string")
 	}
-	client.pools[location] = pool
+	client.pools[key] = pool
 	return pool, nil
 }

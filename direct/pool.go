@@ -6,7 +6,11 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // cellPool counts the restarts of its cell's primary. A cell cannot tell a restored snapshot of its
@@ -17,15 +21,33 @@ type cellPool struct {
 	startTime, restartCount atomic.Int64
 }
 
-func newCellPool(settings string) (*cellPool, error) {
+func newCellPool(settings string, identity fence.CellIdentity) (*cellPool, error) {
 	config, err := pgxpool.ParseConfig(settings)
 	if err != nil {
 		return nil, err
+	}
+	// Unlike AfterConnect, a failed validation continues with the cell's next host.
+	requirePrimary := config.ConnConfig.ValidateConnect
+	config.ConnConfig.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		if err := requirePrimary(ctx, conn); err != nil {
+			return err
+		}
+		return checkIdentity(ctx, conn, identity)
 	}
 	pool := &cellPool{}
 	config.AfterConnect = pool.recordStartTime
 	pool.Pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	return pool, err
+}
+
+func checkIdentity(ctx context.Context, conn *pgconn.PgConn, identity fence.CellIdentity) error {
+	return pg.CheckCellIdentity(identity.Name, identity.ID, func(sql string) (string, error) {
+		results, err := conn.Exec(ctx, sql).ReadAll()
+		if err != nil {
+			return "", err
+		}
+		return string(results[0].Rows[0][0]), nil
+	})
 }
 
 func (pool *cellPool) recordStartTime(ctx context.Context, conn *pgx.Conn) error {

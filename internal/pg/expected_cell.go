@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -16,7 +17,7 @@ const expectedCellParameter = "cellshift.expected_cell"
 
 // AddExpectedCell returns a DSN whose sessions fail to open unless the database has saved name and cellID. An address can lead to any database.
 func AddExpectedCell(dsn domain.DSN, name domain.CellName, cellID string) domain.DSN {
-	value := string(name) + "/" + cellID
+	value := formatCellIdentity(name, cellID)
 	parts := urlPattern.FindStringSubmatch(string(dsn))
 	if parts == nil {
 		return dsn + domain.DSN(" "+expectedCellParameter+"='"+keywordEscaper.Replace(value)+"'")
@@ -34,7 +35,31 @@ func checkExpectedCell(ctx context.Context, conn *pgconn.PgConn, expected string
 	if err != nil {
 		return fmt.Errorf("read cellshift.cell_identity: %w", err)
 	}
-	if actual := string(results[0].Rows[0][0]); actual != expected {
+	return compareCellIdentities(string(results[0].Rows[0][0]), expected)
+}
+
+// CheckCellIdentity fails unless the database of an application's session has saved name and cellID. queryValue runs SQL in that session.
+// It passes for an earlier release's controller, which sends no cellID, and schema, which lacks the function.
+func CheckCellIdentity(name domain.CellName, cellID string, queryValue func(sql string) (string, error)) error {
+	if cellID == "" {
+		return nil
+	}
+	switch actual, err := queryValue("SELECT cellshift.get_cell_identity()"); {
+	case HasCode(err, pgerrcode.UndefinedFunction):
+		return nil
+	case err != nil:
+		return err
+	default:
+		return compareCellIdentities(actual, formatCellIdentity(name, cellID))
+	}
+}
+
+func formatCellIdentity(name domain.CellName, cellID string) string {
+	return string(name) + "/" + cellID
+}
+
+func compareCellIdentities(actual, expected string) error {
+	if actual != expected {
 		return fmt.Errorf("the address leads to the database of cell %q, expected %q", actual, expected)
 	}
 	return nil
