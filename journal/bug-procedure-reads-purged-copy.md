@@ -12,6 +12,6 @@
 | Waiting for every running `CALL` and `DO` | The first version. The independent check showed that a neighbour's endless worker then blocks the audit and the purge. |
 | A session lock for which the freeze waits | A long procedure would prevent the cutover, and each attempt would stall the tenant's writers. |
 
-**Cost and limit.** The guard reads the lock table, and a client can see the lock in `pg_locks`. A procedure that calls `pg_advisory_unlock_all` is not awaited. A router that is suspended between the guard and the `CALL`, from before the seal until after that wait, still sends it.
+**Cost and limit.** The guard reads the lock table, and a client can see the lock in `pg_locks`. A procedure that calls `pg_advisory_unlock_all` is not awaited. [A later fix](bug-delayed-call.md) covers the time between the guard and the `CALL`.
 
 **Tests.** `test/bugs/documented/committing-procedure-reads-old-copy.sh`, `test/bugs/operator/neighbours-procedure-blocks-purge.sh`, `TestMoverWaitsOnlyForTheTenantsProcedure`.

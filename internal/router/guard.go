@@ -194,6 +194,7 @@ func (g readGuard) prepareGuard(form guardForm) *pool.Statement {
 }
 
 func (g readGuard) sendSessionGuard() {
+	g.backend.RecordProcedureLock()
 	g.sendGuard(guardForm{sql: sessionGuardSQL}, false)
 	g.transaction.effects |= sqlscan.FlagChangesSettings
 }

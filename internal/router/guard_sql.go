@@ -30,16 +30,12 @@ const (
 	// The planner removes this arm, but the statement still locks export_reader before its plan is checked.
 	lockExportReaderSQL = " WHEN false AND EXISTS (SELECT FROM cellshift.admitted_export) THEN true"
 
-	// sessionGuardSQL runs in its own transaction, so its settings have session scope.
+	// sessionGuardSQL runs in its own transaction, so its settings have session scope. Its lock precedes its check, and so any later seal.
 	sessionGuardSQL = "SELECT " + admitSQL + `, pg_catalog.set_config('` + sqlscan.TenantSetting + `', @key, false),
-		pg_catalog.set_config('cellshift.checked_tenant', @key, false), pg_catalog.set_config('cellshift.max_wait_ms', @max_wait::pg_catalog.text, false), ` + procedureLockSQL
-	// procedureLockSQL shows the movers whose statement the backend runs, also after a commit. It replaces the lock of the previous such statement.
-	procedureLockSQL = `(SELECT pg_catalog.pg_advisory_lock_shared(class_bits OPERATOR(pg_catalog.|) pg_catalog.hashtext(@key)::pg_catalog.oid::pg_catalog.int8)
-		FROM pg_catalog.int8shl(` + lockingReadClassSQL + `::pg_catalog.int8, 32) AS class_bits, LATERAL (
-			SELECT pg_catalog.count(pg_catalog.pg_advisory_unlock_shared(class_bits OPERATOR(pg_catalog.|) objid::pg_catalog.int8)) AS released_count FROM pg_catalog.pg_lock_status()
-			WHERE locktype OPERATOR(pg_catalog.=) 'advisory' AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
-				AND classid OPERATOR(pg_catalog.=) ` + lockingReadClassSQL + ` AND objsubid OPERATOR(pg_catalog.=) 1
-		) AS previous WHERE released_count IS NOT NULL)`
+		pg_catalog.set_config('cellshift.checked_tenant', @key, false), pg_catalog.set_config('cellshift.max_wait_ms', @max_wait::pg_catalog.text, false) FROM ` + procedureLockSQL
+	// procedureLockSQL makes the movers keep the tenant's old copy unchanged until the router releases the lock. It replaces that of an earlier statement of the pipeline.
+	procedureLockSQL = `pg_catalog.pg_advisory_lock_shared((SELECT ` + pool.ProcedureLockBitsSQL + ` OPERATOR(pg_catalog.|) pg_catalog.hashtext(@key)::pg_catalog.oid::pg_catalog.int8
+		FROM (` + pool.ReleaseProcedureLockSQL + `) AS previous WHERE released_count IS NOT NULL))`
 )
 
 // guardForm selects a guard's text. The zero value is the full check.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/fence"
@@ -44,4 +45,23 @@ func checkWaitForProcedure(t *testing.T, sql string) {
 	}))
 	require.Equal(t, 2, releasedCount)
 	require.NoError(t, <-result)
+}
+
+func TestProcedureLockEndsWithItsRequest(t *testing.T) {
+	f := newFixture(t)
+	requireNoLock := func() {
+		t.Helper()
+		require.NoError(t, fence.WaitForProcedures(f.ctx, f.admins[0], "1", func(description string) { require.Fail(t, "unexpected wait", description) }))
+	}
+	conn := f.connectClient("app@1")
+	for _, setupSQL := range []string{"LISTEN jobs", "UNLISTEN jobs"} {
+		f.executeSQL(conn, setupSQL, "DO 'BEGIN COMMIT; END'")
+		requireNoLock()
+		f.requireCode(pgerrcode.DivisionByZero, f.trySQL(conn, "DO 'BEGIN COMMIT; PERFORM 1 / 0; END'"))
+		requireNoLock()
+	}
+	// The old cell refuses the guard, which has taken the lock by then.
+	f.moveTenantUnannounced()
+	f.executeSQL(conn, "CALL insert_two(10)")
+	requireNoLock()
 }

@@ -78,7 +78,10 @@ func (k *stateKeeper) relayBackendReports() {
 // recordSessionState asks an idle backend for the state that effects can have changed. An error ends the session.
 func (k *stateKeeper) recordSessionState(effects sqlscan.Flags, customSettings []string) error {
 	wasPinned := k.isPinned
-	err := k.updatePinning(effects)
+	err := k.backend.ReleaseProcedureLock()
+	if err == nil {
+		err = k.updatePinning(effects)
+	}
 	if err == nil && k.isPinned {
 		// A pinned session changes its tenant without attaching the backend again.
 		err = k.backend.ResetTenantAssignment()
@@ -202,7 +205,7 @@ func (k *stateKeeper) abandonBackend() {
 	if k.backend == nil {
 		return
 	}
-	if len(k.pending) > 0 || k.isPinned || k.rollBack() != nil {
+	if len(k.pending) > 0 || k.isPinned || k.rollBack() != nil || k.backend.ReleaseProcedureLock() != nil {
 		k.discardBackend()
 		return
 	}

@@ -75,6 +75,8 @@ type Backend struct {
 	sequences          sequenceState
 	dates              dateState
 	handOver           handOver
+	// mayHaveProcedureLock is false while no client holds the backend.
+	mayHaveProcedureLock bool
 
 	// share is that of the tenant whose client holds the backend, or nil.
 	share *tenantShare
