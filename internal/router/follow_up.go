@@ -1,6 +1,8 @@
 package router
 
 import (
+	"strings"
+
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -13,7 +15,7 @@ const (
 	// restoreTenantSQL repeats the assignments of the guard.
 	restoreTenantSQL = "SELECT pg_catalog.set_config('cellshift.checked_tenant', pg_catalog.set_config('" + sqlscan.TenantSetting + "', @key@, true), true)"
 	// checkTenantSQL fails if the setting names another tenant than the router knows. Plain SQL has no RAISE, so a cast does.
-	checkTenantSQL = `SELECT (CASE WHEN pg_catalog.current_setting('` + sqlscan.TenantSetting + `', true) OPERATOR(pg_catalog.<>) ALL (ARRAY['', @key@])
+	checkTenantSQL = `SELECT (CASE WHEN pg_catalog.current_setting('` + sqlscan.TenantSetting + `', true) OPERATOR(pg_catalog.<>) ALL (ARRAY['', @key@@other_spellings@])
 		THEN 'Cellshift: a statement has assigned the tenant under a computed name' ELSE '0' END)::pg_catalog.int4`
 )
 
@@ -46,13 +48,17 @@ func (tr *translator) sendFollowUps(followUps []followUp) {
 	}
 }
 
-// formatTenantSQL gives template the tenant's key, which is empty without a tenant.
+// formatTenantSQL gives template the tenant's key, which is empty without a tenant, and tenantSpellings, each after a comma.
 func (t *transaction) formatTenantSQL(template string) string {
 	key := ""
 	if t.tenant != nil {
 		key = string(t.tenant.Key)
 	}
-	return pg.FormatSQL(template, pg.Operands{"key": pool.EncodeText(key)})
+	var otherSpellings strings.Builder
+	for _, spelling := range t.tenantSpellings {
+		otherSpellings.WriteString(", " + pool.EncodeText(spelling))
+	}
+	return pg.FormatSQL(template, pg.Operands{"key": pool.EncodeText(key), "other_spellings": otherSpellings.String()})
 }
 
 func newComputedTenantError() *pgconn.PgError {

@@ -110,7 +110,11 @@ func (s *tenantSelector) applySetConfigCalls(info *sqlscan.Statement, parameters
 		if err := s.changeTenant(change); err != nil {
 			return err
 		}
-		s.transaction.assignsTenantSetting = s.transaction.assignsTenantSetting || !change.isLocal
+		t := &s.transaction
+		t.assignsTenantSetting = t.assignsTenantSetting || !change.isLocal
+		if t.tenant != nil && key != string(t.tenant.Key) && !slices.Contains(t.tenantSpellings, key) {
+			t.tenantSpellings = append(t.tenantSpellings, strings.Clone(key))
+		}
 	}
 	return nil
 }
@@ -157,7 +161,7 @@ func (s *tenantSelector) changeTenant(change tenantChange) error {
 		if err := s.state.leaveBackend(); err != nil {
 			return err
 		}
-		t.tenant, t.guard, s.round.isGuarded, s.wait.cell = tenant, guardState{}, false, ""
+		t.tenant, t.tenantSpellings, t.guard, s.round.isGuarded, s.wait.cell = tenant, nil, guardState{}, false, ""
 	}
 	t.namedTenant = tenant
 	if !change.isLocal {

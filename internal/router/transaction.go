@@ -17,6 +17,8 @@ type transaction struct {
 	tenantScope
 	// assignsTenantSetting means that a statement of the client assigns the tenant's setting on the backend, for the session.
 	assignsTenantSetting bool
+	// tenantSpellings are the keys, other than the canonical one, with which calls of set_config have named tenant on the backend.
+	tenantSpellings []string
 
 	// isExplicit follows the translated statements, and each ReadyForQuery corrects it.
 	isExplicit bool
