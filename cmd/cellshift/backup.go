@@ -67,7 +67,8 @@ func saveBackup(ctx context.Context, client operatorClient, path string) (byteCo
 }
 
 func newRestoreCommand() *cobra.Command {
-	return &cobra.Command{
+	var omittedCells []string
+	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Load a backup into an empty authority and reconcile it with the cells",
 		Long: `Load a backup into an empty authority and reconcile it with the cells.
@@ -80,7 +81,7 @@ A tenant that moved after the backup gets the route that the cells record, never
 			if err != nil {
 				return err
 			}
-			response, err := client.Restore(cmd.Context(), &cellshiftv1.RestoreRequest{Backup: backup})
+			response, err := client.Restore(cmd.Context(), &cellshiftv1.RestoreRequest{Backup: backup, OmittedCells: omittedCells})
 			if err != nil {
 				return fmt.Errorf("restore %s: %w", args[0], err)
 			}
@@ -96,4 +97,6 @@ A tenant that moved after the backup gets the route that the cells record, never
 			})
 		}),
 	}
+	command.Flags().StringSliceVar(&omittedCells, "without-cell", nil, "omit the cell with this `name`, which is gone or has another DSN than in the backup")
+	return command
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/scheduler"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 const backupChunkBytes = 1 << 20
@@ -141,5 +142,5 @@ func (s operatorService) Restore(ctx context.Context, request *cellshiftv1.Resto
 	if err != nil {
 		return nil, err
 	}
-	return s.fleet.Restore(ctx, backup)
+	return s.fleet.Restore(ctx, backup, sliceutil.Map(request.GetOmittedCells(), func(name string) domain.CellName { return domain.CellName(name) }))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/pg"
@@ -24,4 +25,13 @@ func SetMigration(ctx context.Context, conn *pgx.Conn, id MigrationID) error {
 		return fmt.Errorf("wait for the transactions of the previous migrator, and replace its ID: %w", err)
 	}
 	return nil
+}
+
+// ReadMigration returns the ID of the run that has not ended on the cell, or an empty one. conn must not be in a transaction.
+func ReadMigration(ctx context.Context, conn *pgx.Conn) (id MigrationID, err error) {
+	err = conn.QueryRow(ctx, "SELECT coalesce(max(id), '') FROM cellshift.open_migration").Scan(&id)
+	if err != nil && !pg.HasCode(err, pgerrcode.UndefinedTable) {
+		return "", fmt.Errorf("read cellshift.open_migration: %w", err)
+	}
+	return id, nil
 }

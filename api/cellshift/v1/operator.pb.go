@@ -4575,8 +4575,10 @@ func (x *BackupResponse) GetChunk() []byte {
 }
 
 type RestoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Backup        []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Cells of the backup that are neither read nor registered.
+	OmittedCells  []string `protobuf:"bytes,2,rep,name=omitted_cells,json=omittedCells,proto3" json:"omitted_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4614,6 +4616,13 @@ func (*RestoreRequest) Descriptor() ([]byte, []int) {
 func (x *RestoreRequest) GetBackup() []byte {
 	if x != nil {
 		return x.Backup
+	}
+	return nil
+}
+
+func (x *RestoreRequest) GetOmittedCells() []string {
+	if x != nil {
+		return x.OmittedCells
 	}
 	return nil
 }
@@ -5184,9 +5193,10 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x14RemoveMemberResponse\"\x0f\n" +
 	"\rBackupRequest\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"(\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"M\n" +
 	"\x0eRestoreRequest\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup\"\xad\x01\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12#\n" +
+	"\romitted_cells\x18\x02 \x03(\tR\fomittedCells\"\xad\x01\n" +
 	"\x0fRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\x03R\tcellCount\x12!\n" +

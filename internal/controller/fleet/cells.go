@@ -174,6 +174,11 @@ func (f *Fleet) setUpCell(ctx context.Context, s session, dsn domain.DSN) error 
 	if err != nil {
 		return err
 	}
+	if f.store.Cells.Get(s.name).GetState() == authorityv1.CellState_CELL_STATE_ADDING {
+		if err := f.adoptOpenMigration(ctx, s); err != nil {
+			return err
+		}
+	}
 	if _, err := f.reconcileCell(ctx, s); err != nil && !errors.Is(err, errInconsistent) {
 		return err
 	}

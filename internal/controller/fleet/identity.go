@@ -113,13 +113,20 @@ func checkCellDatabase(ctx context.Context, s session, record *authorityv1.Cell)
 	return nil
 }
 
+// errCellReplaced means that the cell's name has been registered again, for another database, since its record was read.
+var errCellReplaced = fmt.Errorf("the cell is %w: another database has been registered under its name", ErrUnreachable)
+
 // checkNotOtherCell is checkCellDatabase for a record that can be older than the cell's removal, or than a new name of its database.
 func checkNotOtherCell(ctx context.Context, s session, record *authorityv1.Cell) error {
 	identity, err := readDatabaseIdentity(ctx, s)
-	if err == nil && identity.namesOtherCell(s.name) && identity.physicalID != record.GetIdentity() {
+	switch {
+	case err != nil, identity.saved.Name == "", identity.matchesCell(s.name, record.GetIdentity()):
+		return err
+	case identity.namesOtherCell(s.name):
 		return newWrongDatabaseError(s.name, identity)
+	default:
+		return errCellReplaced
 	}
-	return err
 }
 
 func (identity databaseIdentity) namesOtherCell(name string) bool {

@@ -8,6 +8,9 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
@@ -70,6 +73,21 @@ func (f *Fleet) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cell
 		names = slices.Concat(names[index:index+1], names[:index], names[index+1:])
 	}
 	return sliceutil.Map(names, func(name string) *cellshiftv1.CellAddress { return primaries[name] }), err
+}
+
+// adoptOpenMigration pauses the moves if the cell records a migration that has not ended. A lost authority can have begun it.
+func (f *Fleet) adoptOpenMigration(ctx context.Context, s session) error {
+	id, err := fence.ReadMigration(ctx, s.Conn)
+	if err != nil || id == "" {
+		return err
+	}
+	_, err = f.store.Migration.Update(ctx, func(migration *authorityv1.Migration) error {
+		if migration.GetId() == "" {
+			migration.Id, migration.StartTime = string(id), timestamppb.Now()
+		}
+		return nil
+	})
+	return err
 }
 
 // CompareCells describes what would block a move from the first ready cell to each other one, or back.

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/cellshift/cellshift/internal/controller/authority"
@@ -17,14 +18,14 @@ type oldCopy struct {
 }
 
 // findLatestOldCopy asks the cells for the unpurged copy that the tenant has left last. The result has no cell if there is none.
-// After an error it covers only the cells that have answered.
+// That can be the owner's own, if it was restored. After an error it covers only the cells that have answered.
 func (f *Fleet) findLatestOldCopy(ctx context.Context, tenant authority.Tenant) (latest oldCopy, err error) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	err = f.useReadyCells(ctx, func(s session) error {
 		row, err := fence.GetStatus(ctx, s, tenant.Key)
-		if err != nil || s.name == tenant.GetCell() || isOwning(row) || !row.HasRetainedRows {
+		if err != nil || isOwning(row) || !row.HasRetainedRows {
 			return err
 		}
 		history, err := fence.ReadCopyHistory(ctx, s.Conn, tenant.Key)
@@ -51,14 +52,20 @@ func (f *Fleet) RecoverPreviousOwner(ctx context.Context, tenant authority.Tenan
 	return err
 }
 
-// selectCopyToPromote returns the previous owner's copy, or the latest one if the authority knows of none. row is set only then.
+// selectCopyToPromote returns the previous owner's copy, or the latest one if that is unknown or incomplete. row is set only then.
 func (f *Fleet) selectCopyToPromote(ctx context.Context, tenant authority.Tenant) (oldCopy, error) {
-	if previous, err := tenant.FindRevertTarget(); err == nil {
-		return oldCopy{cell: previous, departedEpoch: tenant.FindArrival().GetEpoch() - 1}, nil
+	errNoCopy := authority.NewError(authority.ErrInvalidState, "no registered cell has a complete old copy of tenant %q", tenant.Key)
+	if name, err := tenant.FindRevertTarget(); err == nil {
+		previous := oldCopy{cell: name, departedEpoch: tenant.FindArrival().GetEpoch() - 1}
+		err := f.useCell(ctx, name, func(s session) error { return checkCopyComplete(ctx, s, tenant.Key, previous.departedEpoch) })
+		if !errors.Is(err, authority.ErrInvalidState) {
+			return previous, err
+		}
+		errNoCopy = err
 	}
 	latest, err := f.findLatestOldCopy(ctx, tenant)
 	if err == nil && latest.cell == "" {
-		err = authority.NewError(authority.ErrInvalidState, "no registered cell has a complete old copy of tenant %q", tenant.Key)
+		err = errNoCopy
 	}
 	return latest, err
 }

@@ -100,7 +100,7 @@ func getOwnerCorrection(row fence.Status, tenant authority.Tenant) correction {
 		return correctionNone
 	case isCurrent && row.State == fence.StateSealed && int64(row.Attempt) <= tenant.GetAbortedAttempt():
 		return correctionUnseal
-	case row.State == fence.StateImporting && int64(row.Epoch) == tenant.GetEpoch()-1:
+	case row.State == fence.StateImporting && int64(row.Epoch) == tenant.GetEpoch()-1 && int64(row.Attempt) >= tenant.GetCommittedAttempt():
 		return correctionActivate
 	case needsReinstatement(row, tenant):
 		return correctionReinstate

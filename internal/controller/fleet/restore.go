@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -31,17 +32,25 @@ type evidence struct {
 type restoration struct {
 	backup   *authorityv1.Backup
 	evidence map[domain.TenantKey]*evidence
+	// omittedCells can still exist, but are not read.
+	omittedCells []domain.CellName
+	warnings     []string
 }
 
 // Restore stores backup in an authority that has no cells. Every cell of the backup must be
-// reachable, because any of them may have become a tenant's owner since.
-func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup) (*cellshiftv1.RestoreResponse, error) {
+// reachable, because any of them may have become a tenant's owner since. omittedCells count as newer than the backup.
+func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup, omittedCells []domain.CellName) (*cellshiftv1.RestoreResponse, error) {
 	if count := len(f.store.Cells.List()); count > 0 {
 		return nil, authority.NewError(authority.ErrInvalidState, "the authority has %d cells, expected none: restore into controllers with empty data directories", count)
 	}
-	r := &restoration{backup: backup, evidence: map[domain.TenantKey]*evidence{}}
+	for _, name := range omittedCells {
+		if backup.GetCells()[string(name)] == nil {
+			return nil, authority.NewError(authority.ErrInvalidArgument, "the backup has no cell %q, only %q", name, slices.Sorted(maps.Keys(backup.GetCells())))
+		}
+	}
+	r := &restoration{backup: backup, evidence: map[domain.TenantKey]*evidence{}, omittedCells: omittedCells}
 	if err := r.collectEvidence(ctx); err != nil {
-		return nil, fmt.Errorf("read every cell's fence: %w", err)
+		return nil, fmt.Errorf("read every cell's fence (for a cell that is gone or has another DSN, pass --without-cell NAME): %w", err)
 	}
 	applied, err := f.store.Tenancy.Read(ctx)
 	if err != nil {
@@ -53,10 +62,13 @@ func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup) (*cells
 	if err := r.recordShares(ctx); err != nil {
 		return nil, fmt.Errorf("read every cell's sequence shares: %w", err)
 	}
+	if err := r.useReadyCells(ctx, func(s session) error { return f.adoptOpenMigration(ctx, s) }); err != nil {
+		return nil, err
+	}
 	if backup.Tenants == nil {
 		backup.Tenants = map[string]*authorityv1.Tenant{}
 	}
-	response := &cellshiftv1.RestoreResponse{CellCount: int64(len(backup.GetCells()))}
+	response := &cellshiftv1.RestoreResponse{CellCount: int64(len(backup.GetCells())), Warnings: r.warnings}
 	for _, key := range slices.Sorted(maps.Keys(r.evidence)) {
 		previous := authority.Tenant{Key: key, Tenant: backup.Tenants[string(key)]}
 		tenant := previous.Clone()
@@ -91,23 +103,26 @@ func (r *restoration) collectEvidence(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(cellConcurrency)
 	for name, record := range r.backup.GetCells() {
-		group.Go(func() error {
-			if err := restoreRole(ctx, name, record); err != nil {
-				return err
+		group.Go(func() (err error) {
+			var rows []fence.Status
+			isOmitted := slices.Contains(r.omittedCells, domain.CellName(name))
+			if !isOmitted {
+				rows, err = readFenceRows(ctx, name, record)
 			}
-			return r.useCell(ctx, name, func(s session) error {
-				rows, err := fence.ListStatuses(ctx, s)
-				mutex.Lock()
-				defer mutex.Unlock()
-				if pg.HasCode(err, pgerrcode.UndefinedTable) {
-					removed = append(removed, name) // The cell was removed after the backup.
-					return nil
-				}
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case isOmitted, errors.Is(err, errCellReplaced):
+				r.warnings = append(r.warnings, fmt.Sprintf("cell %s is not restored: if it exists, its tenants have no route until `cellshift cell add` registers it", name))
+			case pg.HasCode(err, pgerrcode.UndefinedTable): // The cell was removed after the backup.
+			default:
 				for _, row := range rows {
 					r.addRow(name, row)
 				}
 				return err
-			})
+			}
+			removed = append(removed, name)
+			return nil
 		})
 	}
 	err := group.Wait()
@@ -115,6 +130,17 @@ func (r *restoration) collectEvidence(ctx context.Context) error {
 		delete(r.backup.Cells, name)
 	}
 	return err
+}
+
+func readFenceRows(ctx context.Context, name string, record *authorityv1.Cell) (rows []fence.Status, err error) {
+	if err := restoreRole(ctx, name, record); err != nil {
+		return nil, err
+	}
+	err = useRecord(ctx, name, record, func(s session) (err error) {
+		rows, err = fence.ListStatuses(ctx, s)
+		return err
+	})
+	return rows, err
 }
 
 // recordShares adds the ranges granted since the backup to its ledger, so that none is granted again.
@@ -202,8 +228,13 @@ func (r *restoration) finishRollback(ctx context.Context, tenant authority.Tenan
 		isOwning(source) && int64(source.Epoch) == job.GetEpoch() && !isOwning(target) {
 		// This fails if a delayed activation has arrived, and makes any later one fail.
 		lease := fence.Lease{Tenant: tenant.Key, Epoch: source.Epoch, Generation: domain.Generation(tenant.Generation)}
-		if err := r.useCell(ctx, job.GetTarget(), func(s session) error { return endImport(ctx, s, lease) }); err != nil {
-			return err
+		if slices.Contains(r.omittedCells, domain.CellName(job.GetTarget())) {
+			return authority.NewError(authority.ErrInvalidState, "the backup has an open cutover to cell %s, which cannot be omitted: use another backup, or recover without one", job.GetTarget())
+		}
+		if r.backup.GetCells()[job.GetTarget()] != nil {
+			if err := r.useCell(ctx, job.GetTarget(), func(s session) error { return endImport(ctx, s, lease) }); err != nil {
+				return err
+			}
 		}
 		tenant.RollBackCutover(tenant.GetCutover().GetAttempt())
 	}

@@ -386,6 +386,7 @@ BEGIN
     IF status.state IN ('active', 'exporting') THEN
         PERFORM cellshift.require_status(status, status.epoch < owner_epoch);
         PERFORM cellshift.write_seal(tenant_key, owner_epoch, new_owner, NULL);
+        UPDATE cellshift.lease SET departed_epoch = greatest(status.epoch, 1) WHERE tenant = tenant_key;
         PERFORM cellshift.add_to_filter(ARRAY[tenant_key]);
         PERFORM cellshift.count_move(tenant_key), cellshift.outdate_edges(NULL);
     END IF;
