@@ -1,10 +1,11 @@
-# Open: a global replica's writes have no replication origin
+# A global replica's writes had no replication origin
 
 - Found by: the independent check of shared and global tables.
-- Symptom: a consumer that skips Cellshift's origins sees each write of a global table once for every cell.
-- Cause: the replicator sets no origin.
-- Why it is not fixed: this is reasoning, not an experiment. A deletion of a global row and its cascades in tenants' rows are one transaction, and must be, because a replica shows one instant and valid foreign keys.
-  A consumer must get the cascades, which happen on no other cell. One that skips transactions by their origin therefore gets that whole transaction, with the global row's `DELETE`.
-  If only the other batches had an origin, a late `DELETE` from a replica would follow the home's reinsertion, and the replica's own reinsertion would be hidden. The consumer would lose the row for good, where today it converges.
-- Left to try: switching the origin for each row. That serves the consumers that filter each change, needs `pg_replication_origin_session_reset`, and permanently takes one of a server's few origins for each cell.
-- Test: `sharing/global-replica-writes-have-no-origin`, which is marked as expected to fail.
+- Symptom: a consumer that skips Cellshift's origins saw each write of a global table once for every cell.
+- Cause: the replicator set no origin.
+- Fix: it enables an origin for the global rows alone. A deletion's actions and triggers happen on no other cell, so triggers switch the origin on just for each deleted global row. The commit has none.
+- Rejected: an origin only for batches without deletions. A replica's late `DELETE` would follow the home's reinsertion, and its own reinsertion would be hidden, so the consumer would lose the row.
+- Wrong guess: that a transaction has one origin. Each WAL record has its own, and `origin = none` and `only-local` test each.
+- Cost: one of the server's origins, only on a replica with a publication or a logical slot of the application; two more privileges.
+- Limits: a consumer that tests only the commit's origin sees what it saw before. So does any while the server has no free origin, because tenants would otherwise wait for the replica.
+- Tests: `sharing/global-replica-writes-have-no-origin`, and `TestConsumerOfAReplicaGetsOnlyTheEffectsOfDeletions`.

@@ -18,7 +18,7 @@ const dependentsSQL = `
 	)
 	SELECT DISTINCT pg_describe_object(classid, objid, objsubid) AS description FROM pg_depend
 	WHERE (refclassid, refobjid) IN (TABLE installed) AND (classid, objid) NOT IN (TABLE installed)
-		AND NOT (classid = 'pg_trigger'::regclass AND objid IN (SELECT oid FROM pg_trigger WHERE starts_with(lower(ltrim(tgname, '!~')), 'cellshift_')))
+		AND NOT (classid = 'pg_trigger'::regclass AND objid IN (SELECT oid FROM pg_trigger WHERE lower(tgname) ~ '^(!|.?~)?cellshift_'))
 		AND NOT (classid = 'pg_policy'::regclass AND objid IN (SELECT oid FROM pg_policy WHERE starts_with(polname, 'cellshift_hide_')))
 		AND NOT (classid = 'pg_event_trigger'::regclass AND objid IN (SELECT oid FROM pg_event_trigger WHERE starts_with(evtname, 'cellshift_')))`
 

@@ -160,12 +160,18 @@ func (batch *batch) runInOriginRole(ctx context.Context, table *table, sql strin
 	if _, err := batch.replica.Exec(ctx, "SET LOCAL session_replication_role = origin"); err != nil {
 		return err
 	}
+	if err := batch.switchOrigin(ctx, false); err != nil {
+		return err
+	}
 	err := batch.runInContext(ctx, table, true, func() error {
 		_, err := batch.replica.Exec(ctx, sql, append([]any{pgx.QueryExecModeExec}, arguments...)...)
 		return err
 	})
 	if err == nil {
 		_, err = batch.replica.Exec(ctx, "SET LOCAL session_replication_role = replica")
+	}
+	if err == nil {
+		err = batch.switchOrigin(ctx, true)
 	}
 	return err
 }

@@ -88,7 +88,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 	var application applicationTriggers
 	if home != "" {
 		oids := sliceutil.Map(ListTables(schema), func(table *tenancy.Table) uint32 { return table.OID })
-		if err := conn.QueryRow(ctx, applicationTriggersSQL, oids).Scan(&application.groups, &application.writtenTableNames); err != nil {
+		if err := conn.QueryRow(ctx, applicationTriggersSQL, oids).Scan(&application.groups, &application.writtenTableNames, &application.hasUnicodeName); err != nil {
 			return fmt.Errorf("read the application's triggers: %w", err)
 		}
 	}
@@ -105,7 +105,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		if table.Kind == tenancy.KindGlobal {
 			failures = append(failures, checkTable(table))
 		}
-		expected := slices.Concat(listTriggers(table, home, name, strict), application.listExemptionTriggers(table), application.listScopeTriggers(table))
+		expected := slices.Concat(application.listTriggers(table, home, name, strict), application.listExemptionTriggers(table), application.listScopeTriggers(table))
 		if script := getTableSQL(table, expected, installed, definitions); script != "" {
 			if err := fence.ExecuteDDL(ctx, conn, script); err != nil {
 				failures = append(failures, fmt.Errorf("install the triggers for global tables on %s: %w", table.Name, err))
@@ -122,10 +122,10 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		UPDATE cellshift.global_state SET missing_tables = @missing@ WHERE missing_tables <> @missing@`, fragments)))...)
 }
 
-func listTriggers(table *tenancy.Table, home, name domain.CellName, strict strictColumns) []trigger {
+func (application applicationTriggers) listTriggers(table *tenancy.Table, home, name domain.CellName, strict strictColumns) []trigger {
 	switch isGlobal := table.Kind == tenancy.KindGlobal; {
 	case isGlobal && home != name:
-		return listReplicaTriggers(home)
+		return append(listReplicaTriggers(home), application.listOriginTriggers(table)...)
 	case isGlobal && table.KeyIsUnique:
 		return listHomeTriggers(table, strict)
 	case home != name:

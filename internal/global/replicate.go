@@ -73,6 +73,9 @@ type replicator struct {
 	observedCycle int64
 	// hasClearFlag is true if this session has cleared cellshift.global_reinsertion_flag, and has not set it since.
 	hasClearFlag bool
+	// hasOrigin is true if this session has reserved a replication origin.
+	hasOrigin     bool
+	originRetryAt time.Time
 }
 
 // Replicate keeps a replica current until ctx ends. It records each failure in the replica, and retries.
@@ -98,7 +101,7 @@ func Replicate(ctx context.Context, link Link) {
 }
 
 func (worker *replicator) runSessions(ctx context.Context) (err error) {
-	worker.contexts, worker.hasClearFlag = nil, false
+	worker.contexts, worker.hasClearFlag, worker.hasOrigin, worker.originRetryAt = nil, false, false, time.Time{}
 	worker.replica, err = openSession(ctx, worker.Replica, getLockTimeoutSQL(worker.failureCount))
 	if err != nil {
 		return err

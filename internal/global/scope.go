@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -20,19 +21,29 @@ const (
 // applicationTriggersSQL selects the events of the application's triggers for each table, timing and level, and the tables that the deletion triggers of $1 write.
 const applicationTriggersSQL = `
 	WITH application AS (
-		SELECT coalesce(pg_partition_root(tgrelid), tgrelid)::oid AS root, tgtype, tginitdeferred, tgfoid FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+		SELECT coalesce(pg_partition_root(tgrelid), tgrelid)::oid AS root, tgname, tgtype, tginitdeferred, tgfoid FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
 		WHERE NOT tgisinternal AND tgparentid = 0 AND pronamespace <> ALL ('{pg_catalog, cellshift}'::regnamespace[]))
 	SELECT (SELECT json_agg(groups) FROM (
 			SELECT root::bigint AS oid, tgtype & 2 <> 0 AS isBefore, tgtype & 1 <> 0 AS isRow, tginitdeferred AS isDeferred,
 				array_agg(DISTINCT event ORDER BY event) AS events
 			FROM application JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) AS events(mask, event) ON tgtype & mask <> 0
 			GROUP BY 1, 2, 3, 4 ORDER BY 1, 2, 3, 4) groups),
-		ARRAY(SELECT table_name::text FROM application, cellshift.list_named_tables(tgfoid) WHERE root = ANY ($1::oid[]) AND tgtype & 8 <> 0 AND is_written)`
+		ARRAY(SELECT table_name::text FROM application, cellshift.list_named_tables(tgfoid) WHERE root = ANY ($1::oid[]) AND tgtype & 8 <> 0 AND is_written),
+		getdatabaseencoding() = 'UTF8' AND EXISTS (SELECT FROM application WHERE tgname >= '~')`
 
 // applicationTriggers has the result of applicationTriggersSQL.
 type applicationTriggers struct {
 	groups            []triggerGroup
 	writtenTableNames []string
+	// hasUnicodeName is true if a trigger's name can follow closingTriggerPrefix, and the database has a later character.
+	hasUnicodeName bool
+}
+
+func (application applicationTriggers) getClosingPrefix() string {
+	if application.hasUnicodeName {
+		return string(unicode.MaxRune) + closingTriggerPrefix
+	}
+	return closingTriggerPrefix
 }
 
 // triggerGroup stands for the application's triggers of one table that fire in succession.
@@ -89,9 +100,9 @@ func (application applicationTriggers) listScopeTriggers(table *tenancy.Table) (
 		default:
 			continue
 		}
-		triggers = append(triggers, group.newTrigger(table, openingTriggerPrefix, openSQL), group.newTrigger(table, closingTriggerPrefix, closeScopeSQL))
+		triggers = append(triggers, group.newTrigger(table, openingTriggerPrefix, openSQL), group.newTrigger(table, application.getClosingPrefix(), closeScopeSQL))
 		if group.IsBefore && group.IsRow {
-			triggers = append(triggers, triggerGroup{Events: group.Events}.newTrigger(table, closingTriggerPrefix+"reset_", resetScopeSQL))
+			triggers = append(triggers, triggerGroup{Events: group.Events}.newTrigger(table, application.getClosingPrefix()+"reset_", resetScopeSQL))
 		}
 	}
 	return triggers
@@ -122,5 +133,5 @@ func formatTenant(table *tenancy.Table, alias string) string {
 }
 
 func isScopeTrigger(name string) bool {
-	return strings.HasPrefix(name, openingTriggerPrefix) || strings.HasPrefix(name, closingTriggerPrefix)
+	return strings.HasPrefix(name, openingTriggerPrefix) || strings.Contains(name, closingTriggerPrefix)
 }

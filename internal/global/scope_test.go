@@ -42,6 +42,7 @@ func TestDeletionWritesAnOldCopyOnlyIfTheOwnerRepeatsThat(t *testing.T) {
 		"before the global row": {"", `TRIGGER "A" BEFORE DELETE ON users FOR EACH ROW`, addCreditSQL, true},
 		"global statement":      {"", "TRIGGER z AFTER DELETE ON users", addCreditSQL, true},
 		"own row":               {ownMemberSQL, "TRIGGER z AFTER DELETE ON members FOR EACH ROW", addCreditSQL, true},
+		"non-ASCII name":        {ownMemberSQL, "TRIGGER 削除 AFTER DELETE ON members FOR EACH ROW", addCreditSQL, true},
 		"own row, deferred":     {ownMemberSQL, "CONSTRAINT TRIGGER z AFTER DELETE ON members INITIALLY DEFERRED FOR EACH ROW", addCreditSQL, true},
 		"own statement":         {ownMemberSQL, "TRIGGER z AFTER DELETE ON members", addCreditSQL, true},
 		"own descendant":        {ownMemberSQL, "TRIGGER z AFTER DELETE ON badges FOR EACH ROW", addCreditSQL, true},

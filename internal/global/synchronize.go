@@ -222,13 +222,22 @@ func (batch *batch) readEntries(ctx context.Context, fromSQL string, arguments .
 }
 
 func (batch *batch) writeReplica(ctx context.Context) error {
+	if err := batch.reserveOrigin(ctx); err != nil {
+		return err
+	}
 	if _, err := batch.replica.Exec(ctx, "BEGIN"); err != nil {
 		return err
 	}
 	if err := batch.compareTables(ctx); err != nil {
 		return err
 	}
+	if err := batch.switchOrigin(ctx, true); err != nil {
+		return err
+	}
 	if err := batch.applyChanges(ctx); err != nil {
+		return err
+	}
+	if err := batch.switchOrigin(ctx, false); err != nil {
 		return err
 	}
 	if err := batch.checkHomeStorage(ctx); err != nil {

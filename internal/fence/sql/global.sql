@@ -82,6 +82,21 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.is_global_replicator() RETURNS boolean
 LANGUAGE sql STABLE RETURN CASE WHEN current_setting('cellshift.global_replicator', true) = 'on' THEN cellshift.is_mover_session() ELSE false END;
 
+-- Replica: enables or disables the replication origin that the replicator has reserved, if any.
+CREATE OR REPLACE FUNCTION cellshift.switch_global_origin(is_enabled boolean) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF (current_setting('cellshift.global_origin', true) <> '' AND cellshift.is_global_replicator()) IS NOT TRUE THEN
+        RETURN;
+    ELSIF is_enabled = pg_replication_origin_session_is_setup() THEN
+        RETURN;
+    ELSIF is_enabled THEN
+        PERFORM pg_replication_origin_session_setup(current_setting('cellshift.global_origin'));
+    ELSE
+        PERFORM pg_replication_origin_session_reset();
+    END IF;
+END $$;
+
 -- The sequences that supply the columns of root. One that also supplies a tenants' table is omitted: each cell issues from its own share of it.
 CREATE OR REPLACE FUNCTION cellshift.list_global_sequences(root regclass) RETURNS TABLE (sequence_oid oid, column_number integer)
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$

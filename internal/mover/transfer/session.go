@@ -50,8 +50,14 @@ func SetUpWriteSession(ctx context.Context, conn *pgx.Conn) error {
 	if err := fence.EnableMoverSession(ctx, conn); err != nil {
 		return err
 	}
+	_, err := SetUpOrigin(ctx, conn)
+	return err
+}
+
+// SetUpOrigin gives the session a replication origin, and returns its name. That is empty if the role may not use origins.
+func SetUpOrigin(ctx context.Context, conn *pgx.Conn) (string, error) {
 	if canUseOrigins, err := CanUseOrigins(ctx, conn); err != nil || !canUseOrigins {
-		return err
+		return "", err
 	}
 	for index := 0; ; index++ {
 		// The session-level lock reserves the name until the connection ends.
@@ -59,14 +65,14 @@ func SetUpWriteSession(ctx context.Context, conn *pgx.Conn) error {
 		err := conn.QueryRow(ctx, `SELECT name, i FROM (SELECT `+originPrefixSQL+` || i, i FROM generate_series($1::int, 1000) i OFFSET 0) origins(name, i)
 			WHERE pg_try_advisory_lock(hashtextextended(name, 0)) LIMIT 1`, index).Scan(&origin, &index)
 		if err != nil {
-			return fmt.Errorf("reserve replication origin: %w", err)
+			return "", fmt.Errorf("reserve replication origin: %w", err)
 		}
 		name := pg.QuoteLiteral(origin)
 		err = createOrigin(ctx, conn, name)
 		if errors.Is(err, pg.ErrSessionLimit) {
 			// Origins that no session uses can fill a limit that has fallen, as it does when a standby stops answering.
 			if err := DropIdleOrigins(ctx, conn); err != nil && !pg.HasCode(err, pgerrcode.ObjectInUse) {
-				return fmt.Errorf("drop idle replication origins: %w", err)
+				return "", fmt.Errorf("drop idle replication origins: %w", err)
 			}
 			err = createOrigin(ctx, conn, name)
 		}
@@ -75,12 +81,12 @@ func SetUpWriteSession(ctx context.Context, conn *pgx.Conn) error {
 		}
 		switch {
 		case err == nil:
-			return nil
+			return origin, nil
 		case pg.HasCode(err, pgerrcode.ConfigurationLimitExceeded):
-			return fmt.Errorf("%w: %w", pg.ErrSessionLimit, err)
+			return "", fmt.Errorf("%w: %w", pg.ErrSessionLimit, err)
 		case !pg.HasCode(err, pgerrcode.ObjectInUse, pgerrcode.UniqueViolation):
 			// In use: an exiting backend releases its locks before its origin.
-			return fmt.Errorf("set up replication origin %s: %w", origin, err)
+			return "", fmt.Errorf("set up replication origin %s: %w", origin, err)
 		}
 	}
 }
