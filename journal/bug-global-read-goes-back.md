@@ -1,10 +1,18 @@
-# Open: a request that outlasts a cutover reads a newer global row than the next one
+# A request that outlasted a cutover read a newer global row than the next one
 
 - Found by: the independent check of the documented limits.
-- Symptom: a READ COMMITTED query string passes its guard before the seal, and its second statement reads version 2 on the old cell. The next request reads version 1 on the new one.
+- Symptom: a READ COMMITTED query string passed its guard before the seal, and its second statement read version 2 on the old cell. The next request read version 1 on the new one.
 - Cause: the barrier makes the target as new as the source was at the seal, and the source goes on.
-- Considered, but not built:
-  - Terminating the holders of `export_reader` at the seal. That lock names no tenant and no isolation level, so it would end every long read of every exporting tenant.
-  - A guard before each statement of a request. It misses a function that takes new snapshots.
-  - Withholding the end of a request that has outlasted its route until the new owner is current. This is the most promising, and needs a check of the owner after each request of an exporting tenant.
-- Test: `documented/global-row-read-goes-back`, which is marked as expected to fail.
+- Fix: on a cell with global tables, a router follows each later statement of a request, and each that calls an application's function, with `check_global_reads`.
+  That refuses the transaction if the tenant has left and it has a lock on a global table. The router repeats the request on the owner if it can.
+- Cost: one more statement after those. If such a request has streamed results across a cutover, it now ends with 40001.
+- Rejected: terminating the holders of `export_reader` at the seal ends every long read of every exporting tenant. A guard before each statement misses a function's new snapshots.
+- Tests: `documented/global-row-read-goes-back` and `global-row-read-in-function-goes-back`.
+
+## Still open
+
+- `CALL` and `DO` outside a transaction block can have committed when they end, so a refusal would be wrong. `documented/global-row-read-in-procedure-goes-back` is marked as expected to fail.
+- A direct connection has only the guards that its client sends.
+- A request's first statement is not checked if it calls no function, because that would fail every long export that joins a global table. Its snapshot is too new only if the server stalls between the guard and it for the rest of the cutover.
+
+Left to try for the first and the last: withholding the end of the response until the new owner is current.

@@ -89,6 +89,8 @@ type round struct {
 	isFirst bool
 	// mayCommit means that a message which can commit data has been translated.
 	mayCommit bool
+	// hasDataStatement means that a statement which accesses data has been translated.
+	hasDataStatement bool
 	// hasTransactionEnd means that a statement which ends a transaction has been translated.
 	hasTransactionEnd bool
 	// hasCommitted means that a part of the request has committed, or can have without a response saying so.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -17,6 +18,7 @@ const (
 	// checkTenantSQL fails if the setting names another tenant than the router knows. Plain SQL has no RAISE, so a cast does.
 	checkTenantSQL = `SELECT (CASE WHEN pg_catalog.current_setting('` + sqlscan.TenantSetting + `', true) OPERATOR(pg_catalog.<>) ALL (ARRAY['', @key@@other_spellings@])
 		THEN 'Cellshift: a statement has assigned the tenant under a computed name' ELSE '0' END)::pg_catalog.int4`
+	checkGlobalReadsSQL = "SELECT cellshift.check_global_reads()"
 )
 
 // followUp is a statement of the router that runs directly after one of the client, in the same transaction.
@@ -25,11 +27,15 @@ type followUp struct {
 	source origin
 }
 
-// listFollowUps returns the statements that correct or check the settings after info. recordProgress must have seen info.
+// listFollowUps returns the statements that correct or check the settings, or check the reads, after info. recordProgress must have seen info.
 func (tr *translator) listFollowUps(info *sqlscan.Statement, sql string) (followUps []followUp) {
 	for _, assignment := range tr.settings.formatStartupAssignments(tr.group, info, sql) {
 		followUps = append(followUps, followUp{assignment, originRouter})
 	}
+	if tr.needsGlobalReadCheck(info, sql) {
+		followUps = append(followUps, followUp{checkGlobalReadsSQL, originRouter})
+	}
+	tr.round.hasDataStatement = tr.round.hasDataStatement || info.Kind.AccessesData()
 	switch t := &tr.transaction; {
 	case info.Kind == sqlscan.KindSetup && info.Flags.Has(sqlscan.FlagDefault) && t.hasSnapshot && t.tenant != nil:
 		// No guard precedes the deferred triggers and held cursors of the statements before RESET ALL.
@@ -40,6 +46,15 @@ func (tr *translator) listFollowUps(info *sqlscan.Statement, sql string) (follow
 	default:
 		return followUps
 	}
+}
+
+// needsGlobalReadCheck reports whether info can read a global table in a snapshot that does not directly follow the guard: that of a later statement, or of a function.
+func (tr *translator) needsGlobalReadCheck(info *sqlscan.Statement, sql string) bool {
+	if t := &tr.transaction; t.tenant == nil || t.isStandalone || !info.Kind.AccessesData() || info.Kind == sqlscan.KindCopyIn || !tr.group.Catalog.HasGlobalTables() {
+		return false
+	}
+	return tr.round.hasDataStatement ||
+		slices.ContainsFunc(sqlscan.ListCalledFunctions(tr.settings.maskText(sql), tr.settings.parameters.HasBackslashEscapes), tr.group.Catalog.HasFunction)
 }
 
 func (tr *translator) sendFollowUps(followUps []followUp) {

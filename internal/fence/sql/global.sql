@@ -292,6 +292,21 @@ BEGIN
     WHERE tenant_key <> '' AND tenant_key = current_setting('cellshift.tenant', true);
 END $$;
 
+-- Public. Follows a routed statement that can have taken its snapshot long after the guard. The tenant's next owner is only as current
+-- as this cell was at the seal, so a transaction that may have read a newer global row is refused.
+CREATE OR REPLACE FUNCTION cellshift.check_global_reads() RETURNS SETOF void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    tenant_key text := current_setting('cellshift.tenant', true);
+BEGIN
+    IF NOT cellshift.uses_transaction_snapshot() AND cellshift.get_state(tenant_key) NOT IN ('active', 'exporting') THEN
+        IF EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid()
+            AND relation IN (SELECT cellshift.list_members(global_table.relation) FROM cellshift.global_table)) THEN
+            PERFORM cellshift.check_owner(tenant_key);
+        END IF;
+    END IF;
+END $$;
+
 -- Changes when rows of root can have changed without an entry in the log. It is NULL while the table's triggers are incomplete.
 CREATE OR REPLACE FUNCTION cellshift.get_global_signature(root regclass) RETURNS text
 LANGUAGE sql STABLE AS $$

@@ -16,7 +16,7 @@ SELECT cellshift.set_deadlock_timeout();
 REVOKE ALL ON ALL FUNCTIONS IN SCHEMA cellshift FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION cellshift.check_owner, cellshift.is_owned, cellshift.mark_nested_change TO PUBLIC;
 SELECT cellshift.update_hiding_grant();
-GRANT EXECUTE ON FUNCTION cellshift.wait_for_global_tables TO PUBLIC;
+GRANT EXECUTE ON FUNCTION cellshift.wait_for_global_tables, cellshift.check_global_reads TO PUBLIC;
 
 -- ALTER DEFAULT PRIVILEGES can have granted the tables to an application's role.
 DO $$

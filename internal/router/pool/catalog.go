@@ -49,6 +49,7 @@ var (
 			WHERE lanname IN ('c', 'internal') AND proparallel <> 's' AND provolatile <> 'i' AND EXISTS (SELECT FROM cached_sequences)
 		UNION ALL SELECT '', '` + cachedSequenceMarker + `', '', false WHERE EXISTS (SELECT FROM cached_sequences)
 		UNION ALL SELECT '', '` + writeRuleMarker + `', '', false WHERE EXISTS (SELECT FROM rules WHERE ev_type <> '1')
+		UNION ALL SELECT '', '` + globalTableMarker + `', '', false FROM global_read_check
 		UNION ALL SELECT '', '', name, false FROM pg_settings
 			WHERE (context = 'user' OR name = 'session_replication_role') AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')`
 )
@@ -118,6 +119,9 @@ func (c *StateCatalog) HasFunction(name string) bool { return c.code.Load().func
 
 // HasWriteRule reports whether the application has a rule on INSERT, UPDATE or DELETE.
 func (c *StateCatalog) HasWriteRule() bool { return c.code.Load().hasWriteRule }
+
+// HasGlobalTables reports whether the cell has global tables.
+func (c *StateCatalog) HasGlobalTables() bool { return c.code.Load().hasGlobalTables }
 
 // Invalidate makes the next Refresh read the catalog.
 func (c *StateCatalog) Invalidate() {

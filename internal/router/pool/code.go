@@ -15,6 +15,8 @@ const (
 	cachedSequenceMarker = "cached sequence"
 	// writeRuleMarker reports a rule that is not a view's.
 	writeRuleMarker = "write rule"
+	// globalTableMarker reports a cell with global tables.
+	globalTableMarker = "global table"
 	// implicitCallMarker names a function that a trigger, view or other object calls. Its last column is true if only a write does so.
 	implicitCallMarker = "implicit call"
 	// compiledFunctionMarker names a function in C that can read sequence state. One that is PARALLEL SAFE or IMMUTABLE must not.
@@ -42,7 +44,7 @@ type codeSummary struct {
 	hasDateConstant bool
 	// readsSequenceState means that some code names currval or lastval, or can call them for a statement that does not name that code.
 	hasCachedSequence, readsSequenceState bool
-	hasWriteRule                          bool
+	hasWriteRule, hasGlobalTables         bool
 }
 
 // serverLocalFlags are the effects that reach only the sessions of one server.
@@ -148,6 +150,8 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 			summary.hasCachedSequence = true
 		case writeRuleMarker:
 			summary.hasWriteRule = true
+		case globalTableMarker:
+			summary.hasGlobalTables = true
 		case implicitCallMarker:
 			implicitCalls[text] = implicitCalls[text] || row[3] != "t"
 		case compiledFunctionMarker:
