@@ -34,7 +34,8 @@ const (
 	homeName         = domain.TenantKey("cell:cell-1")
 
 	// A deletion gives the user's members to merged_into, if that is set. progress makes each transaction on the home idempotent.
-	modelSchemaSQL = `CREATE TABLE orgs (id int PRIMARY KEY);
+	// The counters of orgs keep the evidence of a deletion that has reached a tenant twice or never.
+	modelSchemaSQL = `CREATE TABLE orgs (id int PRIMARY KEY, removed_count int NOT NULL DEFAULT 0, deletion_count int NOT NULL DEFAULT 0);
 		CREATE TABLE progress (client int PRIMARY KEY, step int NOT NULL);
 		CREATE TABLE users (id int PRIMARY KEY, email text NOT NULL UNIQUE, merged_into int);
 		CREATE TABLE tokens (user_id int PRIMARY KEY, step int NOT NULL);
@@ -42,7 +43,14 @@ const (
 			inviter_id int REFERENCES users ON DELETE SET NULL);
 		CREATE FUNCTION merge_user() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 			UPDATE members SET user_id = OLD.merged_into WHERE user_id = OLD.id AND OLD.merged_into IS NOT NULL; RETURN OLD; END $$;
-		CREATE TRIGGER merge_user BEFORE DELETE ON users FOR EACH ROW EXECUTE FUNCTION merge_user()`
+		CREATE TRIGGER merge_user BEFORE DELETE ON users FOR EACH ROW EXECUTE FUNCTION merge_user();
+		CREATE FUNCTION count_deletion() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE orgs SET deletion_count = deletion_count + 1; RETURN NULL; END $$;
+		CREATE TRIGGER count_deletion AFTER DELETE ON users FOR EACH ROW EXECUTE FUNCTION count_deletion();
+		CREATE FUNCTION count_removal() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE orgs SET removed_count = removed_count + 1 WHERE id = OLD.org; RETURN NULL; END $$;
+		CREATE TRIGGER count_removal AFTER DELETE ON members FOR EACH ROW EXECUTE FUNCTION count_removal()`
+	// PostgreSQL shows a table as empty in a snapshot that precedes its rewrite, so such a transaction must be repeated.
+	checkStorageSQL = `PERFORM FROM users, tokens LIMIT 0;
+		IF (SELECT count(*) FROM pg_class WHERE oid IN (to_regclass('users'), to_regclass('tokens')) AND relfilenode = pg_relation_filenode(oid)) < 2 THEN RAISE serialization_failure; END IF;`
 	modelFile = "root: {table: orgs, key: id}\ndefault_columns: [org]\nglobal_home: cell-1\ntables: {users: global, tokens: global, progress: global}\n"
 )
 
@@ -58,6 +66,9 @@ type modelClient struct {
 	emails  map[int]string
 	tokens  map[int]int64
 	members map[int]modelMember
+	// removedCounts has the number of deleted members, by tenant.
+	removedCounts [3]int
+	deletionCount int
 }
 
 // executeSQL repeats sql, which is idempotent, until it is acknowledged.
@@ -82,10 +93,12 @@ func (client *modelClient) executeSQL(ctx context.Context, name domain.TenantKey
 	}
 }
 
-// writeHome locks the tables before its snapshot, in which a table that a migration then rewrites would be empty.
 func (client *modelClient) writeHome(ctx context.Context, sql string) error {
 	isolation := []string{"read committed", "repeatable read"}[client.random.IntN(2)]
-	return client.executeSQL(ctx, homeName, fmt.Sprintf(`SET TRANSACTION ISOLATION LEVEL %s; LOCK users, tokens IN ROW EXCLUSIVE MODE;
+	if isolation == "repeatable read" {
+		sql = checkStorageSQL + sql
+	}
+	return client.executeSQL(ctx, homeName, fmt.Sprintf(`SET TRANSACTION ISOLATION LEVEL %s;
 		DO $$ BEGIN UPDATE progress SET step = %[2]d WHERE client = %d AND step < %[2]d; IF FOUND THEN %[4]s END IF; END $$`,
 		isolation, client.step.Load(), client.index, sql))
 }
@@ -98,6 +111,7 @@ func (client *modelClient) insertUser(id int) string {
 // deleteUser merges the user into successorID, unless that is 0.
 func (client *modelClient) deleteUser(id, successorID int) string {
 	delete(client.emails, id)
+	client.deletionCount++
 	for memberID, member := range client.members {
 		if member.inviterID == id {
 			member.inviterID = 0
@@ -107,6 +121,7 @@ func (client *modelClient) deleteUser(id, successorID int) string {
 		}
 		if client.members[memberID] = member; member.userID == 0 {
 			delete(client.members, memberID)
+			client.removedCounts[member.tenant]++
 		}
 	}
 	return fmt.Sprintf("UPDATE users SET merged_into = nullif(%d, 0) WHERE id = %d; DELETE FROM users WHERE id = %[2]d;", successorID, id)
@@ -241,7 +256,14 @@ func TestCellsEqualTheModel(t *testing.T) {
 		require.Equal(t, pgtest.QueryValue[string](t, c.GetAppDSN(1), saltsSQL), pgtest.QueryValue[string](t, c.GetAppDSN(number), saltsSQL))
 	}
 	for tenant := 1; tenant <= 2; tenant++ {
-		requireRows(tenant, c.GetTenantDSN(1, domain.TenantKey(strconv.Itoa(tenant))), fmt.Sprint("SELECT concat_ws(' ', 'member', id, user_id, coalesce(inviter_id, 0)) FROM members WHERE org = ", tenant))
+		expectedCounts := make([]int, 2)
+		for _, client := range clients {
+			expectedCounts[0] += client.removedCounts[tenant]
+			expectedCounts[1] += client.deletionCount
+		}
+		dsn := c.GetTenantDSN(1, domain.TenantKey(strconv.Itoa(tenant)))
+		require.Equal(t, expectedCounts, pgtest.QueryValue[[]int](t, dsn, fmt.Sprint("SELECT ARRAY[removed_count, deletion_count] FROM orgs WHERE id = ", tenant)), "seed %d", *modelSeed)
+		requireRows(tenant, dsn, fmt.Sprint("SELECT concat_ws(' ', 'member', id, user_id, coalesce(inviter_id, 0)) FROM members WHERE org = ", tenant))
 	}
 	t.Logf("the first client has run %d steps", clients[0].step.Load())
 }
