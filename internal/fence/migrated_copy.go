@@ -8,6 +8,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // IsCopyMigrated reports whether `cellshift migrate` has written the cell's copy of tenant, which can then have rows that its owner never had.
@@ -36,6 +37,32 @@ func ReportMigratedCopies(ctx context.Context, conn *pgx.Conn, report func(domai
 		if _, err := conn.Exec(ctx, "UPDATE cellshift.migrated_copy SET is_reported = true WHERE tenant = $1 AND id = ANY ($2::text[]::uuid[])", migrated.Tenant, migrated.IDs); err != nil {
 			return fmt.Errorf("record the report of the migrated copy of tenant %s: %w", migrated.Tenant, err)
 		}
+	}
+	return nil
+}
+
+// MigrationWrite is a transaction of a migration that has written a tenant's copy.
+type MigrationWrite struct {
+	ID string
+	// IsReported is true once the authority has outdated the copy's audit.
+	IsReported bool
+}
+
+// ListUnauditedMigrationWrites returns the writes to the copy of tenant that no comparison with the owner has followed.
+func ListUnauditedMigrationWrites(ctx context.Context, querier pg.Querier, tenant domain.TenantKey) ([]MigrationWrite, error) {
+	rows, _ := querier.Query(ctx, "SELECT id::text, is_reported FROM cellshift.migrated_copy WHERE tenant = $1 AND NOT is_audited", tenant)
+	writes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[MigrationWrite])
+	if err != nil {
+		return nil, fmt.Errorf("list the migrations' writes to the copy of tenant %s: %w", tenant, err)
+	}
+	return writes, nil
+}
+
+// MarkMigrationWritesAudited follows a comparison with the owner that began after writes were listed.
+func MarkMigrationWritesAudited(ctx context.Context, querier pg.Querier, tenant domain.TenantKey, writes []MigrationWrite) error {
+	ids := sliceutil.Map(writes, func(write MigrationWrite) string { return write.ID })
+	if _, err := querier.Exec(ctx, "UPDATE cellshift.migrated_copy SET is_audited = true WHERE tenant = $1 AND id = ANY ($2::text[]::uuid[])", tenant, ids); err != nil {
+		return fmt.Errorf("record the audit of the migrated copy of tenant %s: %w", tenant, err)
 	}
 	return nil
 }

@@ -182,10 +182,16 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 		if err := target.CheckCatalog(ctx); err != nil { // The cleared changes can be in a new table.
 			return err
 		}
+		if err := job.preserveMigratedRows(ctx, target, deletion); err != nil {
+			return err
+		}
 		if err := deletion.DeleteRows(ctx); err != nil {
 			return err
 		}
 		if err := deletion.DeletePreservedRows(ctx); err != nil {
+			return err
+		}
+		if err := job.reportPreservedRows(ctx, target); err != nil {
 			return err
 		}
 		if err := job.removeCopyFromViews(ctx, target); err != nil {

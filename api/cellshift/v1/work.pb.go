@@ -1205,9 +1205,11 @@ type Progress struct {
 	// The cell whose neighbours or standby are the bottleneck.
 	BottleneckCell string `protobuf:"bytes,33,opt,name=bottleneck_cell,json=bottleneckCell,proto3" json:"bottleneck_cell,omitempty"`
 	// The job has stopped writing because Job.paused is set.
-	IsPaused      bool `protobuf:"varint,50,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPaused bool `protobuf:"varint,50,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	// The number of keys whose rows a repair, an abort or a purge has left in cellshift.copy_audit_difference, by the cell of the deleted copy.
+	PreservedCounts map[string]int64 `protobuf:"bytes,51,rep,name=preserved_counts,json=preservedCounts,proto3" json:"preserved_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1420,6 +1422,13 @@ func (x *Progress) GetIsPaused() bool {
 		return x.IsPaused
 	}
 	return false
+}
+
+func (x *Progress) GetPreservedCounts() map[string]int64 {
+	if x != nil {
+		return x.PreservedCounts
+	}
+	return nil
 }
 
 type Problem struct {
@@ -3622,7 +3631,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x0emismatch_count\x18\x02 \x01(\x03R\rmismatchCount\x12\x1e\n" +
 	"\n" +
 	"mismatches\x18\x03 \x03(\tR\n" +
-	"mismatches\"\xed\a\n" +
+	"mismatches\"\x89\t\n" +
 	"\bProgress\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1e\n" +
 	"\n" +
@@ -3658,7 +3667,11 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"bottleneck\x18  \x01(\x0e2\x18.cellshift.v1.BottleneckR\n" +
 	"bottleneck\x12'\n" +
 	"\x0fbottleneck_cell\x18! \x01(\tR\x0ebottleneckCell\x12\x1b\n" +
-	"\tis_paused\x182 \x01(\bR\bisPaused\"u\n" +
+	"\tis_paused\x182 \x01(\bR\bisPaused\x12V\n" +
+	"\x10preserved_counts\x183 \x03(\v2+.cellshift.v1.Progress.PreservedCountsEntryR\x0fpreservedCounts\x1aB\n" +
+	"\x14PreservedCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"u\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bblocking\x18\x01 \x01(\bR\bblocking\x12\x14\n" +
 	"\x05check\x18\x02 \x01(\tR\x05check\x12 \n" +
@@ -3861,7 +3874,7 @@ func file_cellshift_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_cellshift_v1_work_proto_goTypes = []any{
 	(Phase)(0),                           // 0: cellshift.v1.Phase
 	(CollisionPolicy)(0),                 // 1: cellshift.v1.CollisionPolicy
@@ -3915,14 +3928,15 @@ var file_cellshift_v1_work_proto_goTypes = []any{
 	(*FinishCopyAuditResponse)(nil),      // 49: cellshift.v1.FinishCopyAuditResponse
 	(*ReportLostLedgerRequest)(nil),      // 50: cellshift.v1.ReportLostLedgerRequest
 	(*ReportLostLedgerResponse)(nil),     // 51: cellshift.v1.ReportLostLedgerResponse
-	(*timestamppb.Timestamp)(nil),        // 52: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),          // 53: google.protobuf.Duration
-	(*CellLatency)(nil),                  // 54: cellshift.v1.CellLatency
-	(*LongTransactionHold)(nil),          // 55: cellshift.v1.LongTransactionHold
-	(*CacheWarming)(nil),                 // 56: cellshift.v1.CacheWarming
+	nil,                                  // 52: cellshift.v1.Progress.PreservedCountsEntry
+	(*timestamppb.Timestamp)(nil),        // 53: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),          // 54: google.protobuf.Duration
+	(*CellLatency)(nil),                  // 55: cellshift.v1.CellLatency
+	(*LongTransactionHold)(nil),          // 56: cellshift.v1.LongTransactionHold
+	(*CacheWarming)(nil),                 // 57: cellshift.v1.CacheWarming
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
-	52, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
+	53, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
 	4,  // 1: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
 	4,  // 2: cellshift.v1.Job.target:type_name -> cellshift.v1.CellAccess
 	5,  // 3: cellshift.v1.Job.limits:type_name -> cellshift.v1.Limits
@@ -3932,80 +3946,81 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	0,  // 7: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
 	1,  // 8: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	8,  // 9: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
-	53, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
+	54, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
 	2,  // 11: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
 	9,  // 12: cellshift.v1.CopyAudit.restoration:type_name -> cellshift.v1.Restoration
 	1,  // 13: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	13, // 14: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
 	12, // 15: cellshift.v1.Progress.tables:type_name -> cellshift.v1.TableProgress
 	3,  // 16: cellshift.v1.Progress.bottleneck:type_name -> cellshift.v1.Bottleneck
-	15, // 17: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
-	16, // 18: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
-	18, // 19: cellshift.v1.Plan.preparation:type_name -> cellshift.v1.Preparation
-	19, // 20: cellshift.v1.Preparation.changes:type_name -> cellshift.v1.SettingChange
-	20, // 21: cellshift.v1.Preparation.current:type_name -> cellshift.v1.WalSettings
-	6,  // 22: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
-	24, // 23: cellshift.v1.WatchJobsResponse.global_replication:type_name -> cellshift.v1.GlobalReplication
-	4,  // 24: cellshift.v1.GlobalReplication.home:type_name -> cellshift.v1.CellAccess
-	4,  // 25: cellshift.v1.GlobalReplication.replicas:type_name -> cellshift.v1.CellAccess
-	14, // 26: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
-	54, // 27: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
-	27, // 28: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
-	0,  // 29: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
-	27, // 30: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
-	55, // 31: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
-	27, // 32: cellshift.v1.WarmTargetCacheRequest.lease:type_name -> cellshift.v1.JobLease
-	56, // 33: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
-	27, // 34: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
-	17, // 35: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
-	14, // 36: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
-	27, // 37: cellshift.v1.CheckCapacityRequest.lease:type_name -> cellshift.v1.JobLease
-	17, // 38: cellshift.v1.CheckCapacityRequest.plan:type_name -> cellshift.v1.Plan
-	15, // 39: cellshift.v1.CheckCapacityResponse.problems:type_name -> cellshift.v1.Problem
-	27, // 40: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
-	27, // 41: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
-	27, // 42: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	14, // 43: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	53, // 44: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
-	27, // 45: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	27, // 46: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 47: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
-	27, // 48: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
-	8,  // 49: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
-	27, // 50: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
-	22, // 51: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	25, // 52: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	28, // 53: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	34, // 54: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	36, // 55: cellshift.v1.WorkService.CheckCapacity:input_type -> cellshift.v1.CheckCapacityRequest
-	38, // 56: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	40, // 57: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
-	30, // 58: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
-	32, // 59: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
-	42, // 60: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	44, // 61: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	46, // 62: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	48, // 63: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
-	50, // 64: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
-	23, // 65: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	26, // 66: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	29, // 67: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	35, // 68: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	37, // 69: cellshift.v1.WorkService.CheckCapacity:output_type -> cellshift.v1.CheckCapacityResponse
-	39, // 70: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	41, // 71: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
-	31, // 72: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
-	33, // 73: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
-	43, // 74: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	45, // 75: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	47, // 76: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	49, // 77: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
-	51, // 78: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
-	65, // [65:79] is the sub-list for method output_type
-	51, // [51:65] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	52, // 17: cellshift.v1.Progress.preserved_counts:type_name -> cellshift.v1.Progress.PreservedCountsEntry
+	15, // 18: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
+	16, // 19: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
+	18, // 20: cellshift.v1.Plan.preparation:type_name -> cellshift.v1.Preparation
+	19, // 21: cellshift.v1.Preparation.changes:type_name -> cellshift.v1.SettingChange
+	20, // 22: cellshift.v1.Preparation.current:type_name -> cellshift.v1.WalSettings
+	6,  // 23: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
+	24, // 24: cellshift.v1.WatchJobsResponse.global_replication:type_name -> cellshift.v1.GlobalReplication
+	4,  // 25: cellshift.v1.GlobalReplication.home:type_name -> cellshift.v1.CellAccess
+	4,  // 26: cellshift.v1.GlobalReplication.replicas:type_name -> cellshift.v1.CellAccess
+	14, // 27: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
+	55, // 28: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
+	27, // 29: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
+	0,  // 30: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
+	27, // 31: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
+	56, // 32: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
+	27, // 33: cellshift.v1.WarmTargetCacheRequest.lease:type_name -> cellshift.v1.JobLease
+	57, // 34: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
+	27, // 35: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
+	17, // 36: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
+	14, // 37: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
+	27, // 38: cellshift.v1.CheckCapacityRequest.lease:type_name -> cellshift.v1.JobLease
+	17, // 39: cellshift.v1.CheckCapacityRequest.plan:type_name -> cellshift.v1.Plan
+	15, // 40: cellshift.v1.CheckCapacityResponse.problems:type_name -> cellshift.v1.Problem
+	27, // 41: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
+	27, // 42: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
+	27, // 43: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	14, // 44: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
+	54, // 45: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
+	27, // 46: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	27, // 47: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	21, // 48: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
+	27, // 49: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
+	8,  // 50: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
+	27, // 51: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
+	22, // 52: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	25, // 53: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	28, // 54: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	34, // 55: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	36, // 56: cellshift.v1.WorkService.CheckCapacity:input_type -> cellshift.v1.CheckCapacityRequest
+	38, // 57: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	40, // 58: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
+	30, // 59: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
+	32, // 60: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
+	42, // 61: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	44, // 62: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	46, // 63: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	48, // 64: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	50, // 65: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
+	23, // 66: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	26, // 67: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	29, // 68: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	35, // 69: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	37, // 70: cellshift.v1.WorkService.CheckCapacity:output_type -> cellshift.v1.CheckCapacityResponse
+	39, // 71: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	41, // 72: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
+	31, // 73: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
+	33, // 74: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
+	43, // 75: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	45, // 76: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	47, // 77: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	49, // 78: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	51, // 79: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
+	66, // [66:80] is the sub-list for method output_type
+	52, // [52:66] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }
@@ -4025,7 +4040,7 @@ func file_cellshift_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_work_proto_rawDesc), len(file_cellshift_v1_work_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

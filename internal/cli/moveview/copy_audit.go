@@ -2,6 +2,7 @@ package moveview
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -52,6 +53,11 @@ func listAuditFields(move *cellshiftv1.Move) (fields []field) {
 			fields = append(fields, field{label: "preserved", value: fmt.Sprintf("the old rows of %s keys that the owner has changed, deleted or lost stay in cellshift.copy_audit_difference on %s until you delete them",
 				textformat.FormatCount(audit.GetPreservedCount()), audit.GetCell())})
 		}
+	}
+	counts := move.GetProgress().GetPreservedCounts()
+	for _, cell := range slices.Sorted(maps.Keys(counts)) {
+		fields = append(fields, field{label: "preserved", value: fmt.Sprintf("%s keys of the deleted copy differed from the owner's; their rows stay in cellshift.copy_audit_difference on %s until you delete them",
+			textformat.FormatCount(counts[cell]), cell)})
 	}
 	return fields
 }

@@ -311,6 +311,8 @@ func (t Tenant) prepareCopyAuditsForPurge() error {
 		case !slices.Contains(t.RetainedCells, audit.GetCell()):
 		case audit.GetState() == auditInterrupted && audit == t.getLatestCopyAudit():
 			t.restartCopyAudit(audit)
+		case audit.GetState() == auditInterrupted && audit.GetError() == migratedCopyCause:
+			// No reverse job reaches an earlier copy. The purge itself preserves the rows that the migration has written.
 		case audit.GetState() == auditInterrupted, audit.GetState() == auditFailed:
 			return t.newCopyAuditError(audit)
 		}
@@ -334,6 +336,10 @@ func (t Tenant) checkCopyAuditOfTarget(target string) error {
 }
 
 func (t Tenant) newCopyAuditError(audit *cellshiftv1.CopyAudit) error {
+	if audit != t.getLatestCopyAudit() && audit.GetState() == auditInterrupted {
+		return NewError(ErrInvalidState, "the copy audit of tenant %q on cell %s was interrupted (%s), and cannot be repeated after a later move: "+
+			"the old copy is preserved until you run `cellshift move audit --waive`", t.Key, audit.GetCell(), audit.GetError())
+	}
 	result, remedy := "was interrupted ("+audit.GetError()+")", "`cellshift move audit` passes"
 	if audit.GetState() == auditFailed {
 		result = fmt.Sprintf("found %d keys that differ without an explanation, such as %q", audit.GetUnexplainedCount(), audit.GetDifferences()[:min(1, len(audit.GetDifferences()))])

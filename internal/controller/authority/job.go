@@ -246,6 +246,7 @@ func (t Tenant) RecordProgress(progress *cellshiftv1.Progress) {
 			t.Move.Progress = &cellshiftv1.Progress{}
 		}
 		t.Move.Progress.RowsDeleted += progress.GetRowsDeleted()
+		proto.Merge(t.Move.Progress, &cellshiftv1.Progress{PreservedCounts: progress.GetPreservedCounts()})
 	default:
 	}
 }

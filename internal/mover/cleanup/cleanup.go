@@ -9,6 +9,7 @@ package cleanup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -130,12 +131,24 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 	if err := purge.deleteSharedRowRecords(ctx); err != nil {
 		return err
 	}
-	for _, table := range []string{"row_creator", "migrated_copy", "removed_edge", "detached_parent"} {
+	for _, table := range []string{"row_creator", "removed_edge", "detached_parent"} {
 		if err := purge.deleteRecords(ctx, table); err != nil {
 			return err
 		}
 	}
-	return nil
+	return transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, "DELETE FROM cellshift.migrated_copy WHERE tenant = $1 AND is_audited", purge.Lease.Tenant)
+		return err
+	})
+}
+
+// checkMigrationWrites follows a DELETE in its transaction, and so sees the record of every migration whose rows that has deleted.
+func (purge Purge) checkMigrationWrites(ctx context.Context, conn *pgx.Conn) error {
+	writes, err := fence.ListUnauditedMigrationWrites(ctx, conn, purge.Lease.Tenant)
+	if len(writes) > 0 {
+		return errors.New("a migration has written the copy during its deletion")
+	}
+	return err
 }
 
 // deleteSharedRowRecords keeps the records of the immutable rows that an abort leaves, so that an import from the same owner refreshes them.
@@ -226,6 +239,9 @@ func (purge Purge) runDelete(ctx context.Context, table *tenancy.Table, getDelet
 		var violations []closure.Violation
 		rowCount, violations, err = purge.getReferrers().DeleteUnreferenced(ctx, conn, table, getDeleteSQL)
 		if err != nil {
+			return err
+		}
+		if err := purge.checkMigrationWrites(ctx, conn); err != nil {
 			return err
 		}
 		return newReferrerError(violations)

@@ -76,7 +76,7 @@ func (purge Purge) groupDanglingSelections(ctx context.Context, isSelected func(
 			continue
 		}
 		side := transfer.Side{Table: table, Tenant: purge.Lease.Tenant}
-		selections, err := purge.listSelections(ctx, side)
+		selections, err := purge.ListSelections(ctx, side)
 		if err != nil {
 			return nil, err
 		}
@@ -122,8 +122,8 @@ func (purge Purge) deleteSelections(ctx context.Context, selections []danglingSe
 	return changed, nil
 }
 
-// listSelections returns FROM and WHERE clauses that together select the tenant's rows, also those whose parent is absent.
-func (purge Purge) listSelections(ctx context.Context, side transfer.Side) (selections []string, err error) {
+// ListSelections returns FROM and WHERE clauses that together select the tenant's rows, also those whose parent is absent.
+func (purge Purge) ListSelections(ctx context.Context, side transfer.Side) (selections []string, err error) {
 	ranges, _, err := chunk.PlanRanges(ctx, purge.Pool, side, chunk.DefaultChunkBytes)
 	for _, keyRange := range ranges {
 		selections = append(selections, side.GetRangeSQL(keyRange))

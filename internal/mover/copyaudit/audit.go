@@ -61,8 +61,8 @@ type Audit struct {
 	// ContinuousTables is the result of ListContinuousTables.
 	ContinuousTables map[string]*transfer.Table
 
-	// precedesRepair restricts the records to rows that the owner lacks, and lifts their size limit.
-	precedesRepair bool
+	// precedesRepair restricts the records to rows that the owner lacks. precedesDeletion lifts the size limit for such rows.
+	precedesRepair, precedesDeletion bool
 	// storedBytes is the size of the records of this epoch.
 	storedBytes atomic.Int64
 

@@ -88,22 +88,35 @@ func (audit *Audit) readStoredBytes(ctx context.Context) error {
 
 // recordDifferences stores each key of compared that differs, with the old copy's rows as of the pair.
 func (audit *Audit) recordDifferences(ctx context.Context, pair verify.Pair, compared transfer.TableRange, isExplained bool) error {
+	return audit.recordListing(ctx, compared.Table, pair.Target.Snapshot, isExplained, func(visit differenceVisitor) error {
+		return pair.ListDifferences(ctx, compared.Table, compared.Range, visit)
+	})
+}
+
+type (
+	differenceVisitor = func(changelog.Key, verify.DifferenceKind) error
+	// differenceListing visits keys of one table that differ, each once.
+	differenceListing func(differenceVisitor) error
+)
+
+// recordListing stores each key of listing, with the old copy's rows under snapshot, or else a new one.
+func (audit *Audit) recordListing(ctx context.Context, table *transfer.Table, snapshot pg.SnapshotID, isExplained bool, listing differenceListing) error {
 	pages := map[verify.DifferenceKind]*differencePage{}
 	for kind := range descriptions {
-		pages[kind] = &differencePage{table: compared.Table, kind: kind, isExplained: isExplained}
+		pages[kind] = &differencePage{table: table, kind: kind, isExplained: isExplained}
 	}
 	flushPage := func(page *differencePage) error {
 		defer func() { page.keys = nil }()
 		switch {
 		case len(page.keys) == 0, audit.precedesRepair && !page.isMissing():
 			return nil
-		case audit.precedesRepair, audit.storedBytes.Load() < page.getByteLimit():
-			return audit.storePage(ctx, pair.Target.Snapshot, page)
+		case audit.precedesDeletion && page.isMissing(), audit.storedBytes.Load() < page.getByteLimit():
+			return audit.storePage(ctx, snapshot, page)
 		default:
 			return audit.countPage(ctx, page)
 		}
 	}
-	err := pair.ListDifferences(ctx, compared.Table, compared.Range, func(key changelog.Key, kind verify.DifferenceKind) error {
+	err := listing(func(key changelog.Key, kind verify.DifferenceKind) error {
 		page := pages[kind]
 		page.keys = append(page.keys, key)
 		if len(page.keys) < differencePageSize {
@@ -117,7 +130,7 @@ func (audit *Audit) recordDifferences(ctx context.Context, pair verify.Pair, com
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("preserve the rows of %s that differ: %w", compared.Table.GetName(), err)
+		return fmt.Errorf("preserve the rows of %s that differ: %w", table.GetName(), err)
 	}
 	return nil
 }
@@ -125,7 +138,11 @@ func (audit *Audit) recordDifferences(ctx context.Context, pair verify.Pair, com
 // storePage keeps the first image of the rows in a repeated audit, and an event since the first one explains nothing.
 func (audit *Audit) storePage(ctx context.Context, snapshot pg.SnapshotID, page *differencePage) error {
 	lease := audit.Applier.Lease
-	beginSQL := "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT " + pg.QuoteLiteral(snapshot) + ";" + fence.GetLeaseCheckSQL(lease)
+	beginSQL := "BEGIN;"
+	if snapshot != "" {
+		beginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT " + pg.QuoteLiteral(snapshot) + ";"
+	}
+	beginSQL += fence.GetLeaseCheckSQL(lease)
 	var byteCount int64
 	err := audit.Applier.Target.Use(ctx, func(conn *pgx.Conn) error {
 		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: beginSQL}, func(pgx.Tx) error {

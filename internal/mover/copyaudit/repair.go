@@ -10,5 +10,5 @@ import (
 // PreserveMissingRows stores the rows of compared that the old copy has and the owner lacks, before a repair deletes them.
 // They are explained differences, and so survive the purge. No size limit applies, since each record replaces a row.
 func PreserveMissingRows(ctx context.Context, applier *transfer.Applier, pair verify.Pair, compared transfer.TableRange) error {
-	return (&Audit{Applier: applier, precedesRepair: true}).recordDifferences(ctx, pair, compared, true)
+	return (&Audit{Applier: applier, precedesRepair: true, precedesDeletion: true}).recordDifferences(ctx, pair, compared, true)
 }

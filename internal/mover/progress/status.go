@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
@@ -38,6 +39,8 @@ type Status struct {
 	vacuum vacuumMeter
 	// pendingVerification collects the pass in progress, and verification has the last complete one.
 	pendingVerification, verification *cellshiftv1.Verification
+	// preservedCounts is replaced, never modified.
+	preservedCounts map[string]int64
 }
 
 // retry is the error that ended the last try.
@@ -162,6 +165,11 @@ func (status *Status) PublishVerification() {
 	status.updateFields(func() { status.verification = proto.CloneOf(status.pendingVerification) })
 }
 
+// SetPreservedCount reports that the deleted copy on cell has left the rows of keyCount keys.
+func (status *Status) SetPreservedCount(cell domain.CellName, keyCount int64) {
+	status.updateFields(func() { status.preservedCounts = map[string]int64{string(cell): keyCount} })
+}
+
 // GetProgress returns the current report.
 func (status *Status) GetProgress() *cellshiftv1.Progress {
 	status.mutex.Lock()
@@ -179,6 +187,7 @@ func (status *Status) GetProgress() *cellshiftv1.Progress {
 		status.expireRetry()
 	}
 	progress.WaitingFor, progress.IsRetrying, progress.Verification = status.describeWait(), !status.retry.shownUntil.IsZero(), status.verification
+	progress.PreservedCounts = status.preservedCounts
 	if !status.syncedAt.IsZero() {
 		progress.LagMs = time.Since(status.syncedAt).Seconds() * 1000
 	}

@@ -108,7 +108,7 @@ func (run *run) finishCopyAudit(ctx context.Context) error {
 	if err := run.restorePreservedRows(ctx); err != nil {
 		return err
 	}
-	if err := run.copyAudit.CompareChunks(ctx); err != nil {
+	if err := run.compareOldCopy(ctx); err != nil {
 		return err
 	}
 	result, err := run.copyAudit.ReadResult(ctx)
@@ -121,6 +121,25 @@ func (run *run) finishCopyAudit(ctx context.Context) error {
 	failpoint.Reach("audit/before-finish")
 	_, err = run.Authority.FinishCopyAudit(ctx, &cellshiftv1.FinishCopyAuditRequest{Lease: run.JobLease, Result: result})
 	return err
+}
+
+// compareOldCopy also records which writes of migrations it covers. The report of a write makes the authority repeat
+// every chunk's comparison, whereas an unreported one can have followed the comparisons of an earlier run.
+func (run *run) compareOldCopy(ctx context.Context) error {
+	var writes []fence.MigrationWrite
+	if err := run.target.Reads.Use(ctx, func(conn *pgx.Conn) (err error) {
+		writes, err = fence.ListUnauditedMigrationWrites(ctx, conn, run.Lease.Tenant)
+		return err
+	}); err != nil {
+		return err
+	}
+	writes = slices.DeleteFunc(writes, func(write fence.MigrationWrite) bool { return !write.IsReported })
+	if err := run.copyAudit.CompareChunks(ctx); err != nil || len(writes) == 0 {
+		return err
+	}
+	return run.applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		return fence.MarkMigrationWritesAudited(ctx, conn, run.Lease.Tenant, writes)
+	})
 }
 
 // auditedRun implements copyaudit.Replication.

@@ -107,9 +107,9 @@ type keyChecksum struct {
 // streams, so its memory does not depend on the size of the range.
 func (pair Pair) ListDifferences(ctx context.Context, table *transfer.Table, keyRange transfer.Range, visit func(changelog.Key, DifferenceKind) error) error {
 	var sourceErr, targetErr error
-	nextSource, stopSource := iter.Pull(pair.Source.listChecksums(ctx, table, table.Source, keyRange, &sourceErr))
+	nextSource, stopSource := iter.Pull(pair.Source.listChecksums(ctx, table, table.Source, table.Source.GetRangeSQL(keyRange), &sourceErr))
 	defer stopSource()
-	nextTarget, stopTarget := iter.Pull(pair.Target.listChecksums(ctx, table, table.Target, keyRange, &targetErr))
+	nextTarget, stopTarget := iter.Pull(pair.Target.listChecksums(ctx, table, table.Target, table.Target.GetRangeSQL(keyRange), &targetErr))
 	defer stopTarget()
 	source, hasSource := nextSource()
 	target, hasTarget := nextTarget()
@@ -141,9 +141,9 @@ func (pair Pair) ListDifferences(ctx context.Context, table *transfer.Table, key
 	return nil
 }
 
-func (view View) listChecksums(ctx context.Context, table *transfer.Table, side transfer.Side, keyRange transfer.Range, failure *error) iter.Seq[keyChecksum] {
+func (view View) listChecksums(ctx context.Context, table *transfer.Table, side transfer.Side, fromSQL string, failure *error) iter.Seq[keyChecksum] {
 	query := fmt.Sprintf(`SELECT encode(convert_to(key, 'SQL_ASCII'), 'hex') COLLATE "C", key::text[], count(*), sum(hash)::text
-		FROM (SELECT (%s)::text COLLATE "C", %s %s) rows(key, hash) GROUP BY key ORDER BY 1`, side.GetKeySQL(side.Key), getRowHashSQL(table, side), side.GetRangeSQL(keyRange))
+		FROM (SELECT (%s)::text COLLATE "C", %s %s) rows(key, hash) GROUP BY key ORDER BY 1`, side.GetKeySQL(side.Key), getRowHashSQL(table, side), fromSQL)
 	return func(yield func(keyChecksum) bool) {
 		*failure = view.Pool.UseSnapshot(ctx, view.Snapshot, func(conn *pgx.Conn) error {
 			rows, _ := conn.Query(ctx, query, pgx.QueryExecModeExec)

@@ -27,4 +27,5 @@ count_sql="SELECT (SELECT count(*) FROM outbox) + (SELECT count(*) FROM archive)
 source_count=$(run_on_source "$count_sql") && target_count=$(run_on_target "$count_sql") &&
   preserved_count=$(run_sql "$CELL_2_DSN" "SELECT count(*) FROM cellshift.copy_audit_difference") || exit
 expect_equal "rows on both cells, and preserved rows" 100 "$((source_count + target_count + preserved_count))"
+is_control || expect_match "status" 'preserved +100 keys' "$(cellshift move status 1)"
 finish_case

@@ -4,5 +4,7 @@ CREATE TABLE IF NOT EXISTS cellshift.migrated_copy (
     tenant text COLLATE "C" NOT NULL,
     id uuid NOT NULL DEFAULT gen_random_uuid(),
     is_reported boolean NOT NULL DEFAULT false,
+    -- A later comparison with the owner has preserved the rows that differ.
+    is_audited boolean NOT NULL DEFAULT false,
     PRIMARY KEY (tenant, id)
 );

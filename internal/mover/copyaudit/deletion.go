@@ -1,0 +1,90 @@
+package copyaudit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/mover/verify"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// DeletionAudit compares a copy with the owner just before the copy is deleted. It needs neither replication nor
+// equal schemas, and so cannot tell a row that the owner has since changed or deleted from one that it never had.
+type DeletionAudit struct {
+	// Applier needs only its Lease and its Target.
+	Applier *transfer.Applier
+	// Pair has the owner as its source, and no snapshots.
+	Pair                    verify.Pair
+	OwnerSchema, CopySchema *tenancy.Schema
+	Throttle                *throttle.Throttle
+	// ListSelections returns the FROM and WHERE clauses of the rows that will be deleted.
+	ListSelections func(context.Context, transfer.Side) ([]string, error)
+}
+
+// PreserveRows stores the rows that the owner lacks or has with other values, as explained differences.
+func (deletion DeletionAudit) PreserveRows(ctx context.Context) error {
+	audit := &Audit{Applier: deletion.Applier, precedesDeletion: true}
+	for _, copied := range deletion.CopySchema.Tables {
+		if copied.Kind != tenancy.KindOwned {
+			continue
+		}
+		table, isComparable := deletion.pairTable(copied)
+		selections, err := deletion.ListSelections(ctx, table.Target)
+		if err != nil {
+			return err
+		}
+		listDifferences := deletion.Pair.LookUpTargetRows
+		if !isComparable {
+			listDifferences = deletion.listAllKeys
+		}
+		for _, fromSQL := range selections {
+			if err := deletion.Throttle.RunRead(ctx, func() error {
+				return audit.recordListing(ctx, table, "", true, func(visit differenceVisitor) error { return listDifferences(ctx, table, fromSQL, visit) })
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// pairTable compares the columns that both cells have. isComparable is false if the owner lacks a table with the same key.
+func (deletion DeletionAudit) pairTable(copied *tenancy.Table) (table *transfer.Table, isComparable bool) {
+	side, owned := transfer.Side{Table: copied, Tenant: deletion.Applier.Lease.Tenant}, deletion.OwnerSchema.GetTable(copied.Name)
+	table = &transfer.Table{Source: side, Target: side}
+	isSameColumn := func(left, right tenancy.Column) bool {
+		return left.Name == right.Name && left.GetBaseType() == right.GetBaseType()
+	}
+	if owned == nil || owned.Kind != tenancy.KindOwned || !slices.EqualFunc(owned.Key, copied.Key, isSameColumn) {
+		return table, false
+	}
+	table.Source.Table = owned
+	return table.RestrictComparison(func(column tenancy.Column) bool {
+		return slices.ContainsFunc(copied.Columns, func(other tenancy.Column) bool { return isSameColumn(column, other) })
+	}), true
+}
+
+// listAllKeys visits each key of the copy's rows in fromSQL as one that the owner lacks.
+func (deletion DeletionAudit) listAllKeys(ctx context.Context, table *transfer.Table, fromSQL string, visit differenceVisitor) error {
+	return deletion.Pair.Target.Pool.Use(ctx, func(conn *pgx.Conn) error {
+		query := "SELECT DISTINCT " + table.Target.GetKeySQL(table.Target.Key) + " " + fromSQL
+		return transfer.ForEachKey(ctx, conn, query, func(key changelog.Key) error { return visit(key, verify.DifferenceExtra) })
+	})
+}
+
+// CountUnauditedKeys returns the number of the tenant's keys that a repair or a DeletionAudit has preserved under lease's epoch. No audit's result has those.
+func CountUnauditedKeys(ctx context.Context, querier pg.Querier, lease fence.Lease) (keyCount int64, err error) {
+	err = querier.QueryRow(ctx, "SELECT count(*) FROM cellshift.copy_audit_difference WHERE tenant = $1 AND epoch = $2 AND request = 0 AND "+SurvivesPurgeSQL, lease.Tenant, lease.Epoch).Scan(&keyCount)
+	if err != nil {
+		return 0, fmt.Errorf("count the preserved keys: %w", err)
+	}
+	return keyCount, nil
+}
