@@ -109,11 +109,13 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift_admin.grant_catalog_access() RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-    checked_role regrole := cellshift_admin.get_role();
+    checked_role regrole;
     missing_privilege text;
 BEGIN
-    FOR missing_privilege IN SELECT privilege FROM (@public_catalog_objects@) AS object WHERE NOT is_held LOOP
-        EXECUTE format('GRANT %s TO %s', missing_privilege, checked_role);
+    FOREACH checked_role IN ARRAY array_remove(ARRAY[cellshift_admin.get_role(), to_regrole('@replication_role@')], NULL) LOOP
+        FOR missing_privilege IN SELECT privilege FROM (@public_catalog_objects@) AS object WHERE NOT is_held LOOP
+            EXECUTE format('GRANT %s TO %s', missing_privilege, checked_role);
+        END LOOP;
     END LOOP;
 END $$;
 
@@ -189,6 +191,14 @@ BEGIN
     PERFORM set_config('cellshift.is_installing', '', true);
 END $$;
 
+-- Drops one of Cellshift's slots of this database. The WAL budget must not depend on a free connection for the replication role.
+CREATE OR REPLACE FUNCTION cellshift_admin.drop_slot(dropped_name name) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+    WHERE slot_name = dropped_name AND database = current_database() AND starts_with(slot_name, 'cellshift_');
+END $$;
+
 -- Raises disk_full unless the volumes of tablespaces have room for byte_counts. Those and the WAL's must then keep a tenth of their size,
 -- or 1 GiB, free. PostgreSQL does not report free space, so this runs df. The command has no input but numbers.
 CREATE OR REPLACE FUNCTION cellshift_admin.check_free_space(tablespaces oid[], byte_counts bigint[]) RETURNS void
@@ -223,7 +233,7 @@ BEGIN
     EXECUTE format('REVOKE ALL ON SCHEMA cellshift_admin FROM %1$s; REVOKE ALL ON ALL FUNCTIONS IN SCHEMA cellshift_admin FROM %1$s;
         GRANT USAGE ON SCHEMA cellshift_admin TO PUBLIC;
         GRANT EXECUTE ON FUNCTION cellshift_admin.evaluate_row, cellshift_admin.execute_pending_statement TO PUBLIC;
-        GRANT EXECUTE ON FUNCTION cellshift_admin.reconcile, cellshift_admin.check_free_space, cellshift_admin.execute_as_owner TO %2$s', grantees, cellshift_admin.get_role());
+        GRANT EXECUTE ON FUNCTION cellshift_admin.reconcile, cellshift_admin.check_free_space, cellshift_admin.drop_slot, cellshift_admin.execute_as_owner TO %2$s', grantees, cellshift_admin.get_role());
     -- `cell prepare` creates this function.
     IF to_regproc('cellshift_admin.flush_file_system') IS NOT NULL THEN
         EXECUTE format('GRANT EXECUTE ON FUNCTION cellshift_admin.flush_file_system TO %s', cellshift_admin.get_role());

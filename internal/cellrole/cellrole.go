@@ -40,7 +40,7 @@ var unsafeNamePattern = regexp.MustCompile(`[^a-z0-9_]`)
 // createRoleSQL has the role's name, and then the quoted verifier and database. The last two grants need PostgreSQL 16.
 const createRoleSQL = `
 	DO $$ BEGIN IF to_regrole('@role@') IS NULL THEN CREATE ROLE @role@; END IF; END $$;
-	ALTER ROLE @role@ LOGIN INHERIT REPLICATION BYPASSRLS NOSUPERUSER NOCREATEROLE NOCREATEDB PASSWORD @verifier@ VALID UNTIL 'infinity';
+	ALTER ROLE @role@ LOGIN INHERIT BYPASSRLS NOSUPERUSER NOCREATEROLE NOCREATEDB PASSWORD @verifier@ VALID UNTIL 'infinity';
 	GRANT CONNECT, CREATE, TEMPORARY ON DATABASE @database@ TO @role@;
 	GRANT pg_read_all_stats, pg_signal_backend TO @role@;
 	GRANT SET ON PARAMETER session_replication_role, deadlock_timeout, wal_compression TO @role@;
@@ -105,10 +105,7 @@ func Install(ctx context.Context, admin *pgx.Conn, adminDSN, previousDSN domain.
 	if err != nil {
 		return "", fmt.Errorf("find role %s: %w", role, err)
 	}
-	verifier, err := formatVerifier(password)
-	if err == nil {
-		err = executeDDL(ctx, admin, pg.FormatSQL(createRoleSQL, pg.Operands{"role": role, "verifier": pg.QuoteLiteral(verifier), "database": pg.QuoteIdentifier(database)}))
-	}
+	err = createLoginRole(ctx, admin, createRoleSQL, role, password, database)
 	if err == nil && isNew {
 		err = grantMemberships(ctx, admin, role)
 	}
@@ -120,7 +117,7 @@ func Install(ctx context.Context, admin *pgx.Conn, adminDSN, previousDSN domain.
 		err = fmt.Errorf("add the line `%s` to the top of pg_hba.conf on every server of the cell, "+
 			"with an address that covers all controllers and movers, and reload it. Role %s: %w", hbaLine, role, err)
 		if isNew {
-			err = errors.Join(err, executeDDL(ctx, admin, pg.FormatSQL("DROP OWNED BY @role@; DROP ROLE @role@", pg.Operands{"role": role})))
+			err = errors.Join(err, executeDDL(ctx, admin, formatDropRole(role)))
 		}
 		return "", err
 	} else if err != nil {
@@ -129,7 +126,19 @@ func Install(ctx context.Context, admin *pgx.Conn, adminDSN, previousDSN domain.
 	if err := transferOwnership(ctx, admin, role); err != nil {
 		return "", fmt.Errorf("transfer schema cellshift to role %s: %w", role, err)
 	}
+	if err := installReplicationRole(ctx, admin, dsn); err != nil {
+		return "", fmt.Errorf("create the replication role of %s: %w", role, err)
+	}
 	return dsn, nil
+}
+
+// createLoginRole runs template with the operands role, verifier and database.
+func createLoginRole(ctx context.Context, admin *pgx.Conn, template, role, password, database string) error {
+	verifier, err := formatVerifier(password)
+	if err != nil {
+		return err
+	}
+	return executeDDL(ctx, admin, pg.FormatSQL(template, pg.Operands{"role": role, "verifier": pg.QuoteLiteral(verifier), "database": pg.QuoteIdentifier(database)}))
 }
 
 // formatVerifier returns the form of password that the server stores, so that the password appears in no statement log.
@@ -169,26 +178,29 @@ func ReconcileAccess(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
-// Uninstall drops the schema cellshift_admin and the role, unless the schema cellshift exists.
-// A role on which another database depends, such as a restored dump, only loses its login.
+// Uninstall drops the schema cellshift_admin, the role and its replication role, unless the schema cellshift exists.
 func Uninstall(ctx context.Context, admin *pgx.Conn) error {
 	database, err := readDatabaseName(ctx, admin)
 	if err != nil {
 		return err
 	}
 	role := getRoleName(database)
-	err = executeDDL(ctx, admin, pg.FormatSQL(`DO $$ BEGIN
-		IF to_regnamespace('cellshift') IS NOT NULL THEN RETURN; END IF;
-		DROP SCHEMA IF EXISTS cellshift_admin CASCADE;
+	script := "DROP SCHEMA IF EXISTS cellshift_admin CASCADE;" + formatDropRole(role) + formatDropRole(pg.GetReplicationRoleName(role))
+	block := "BEGIN IF to_regnamespace('cellshift') IS NULL THEN EXECUTE " + pg.QuoteLiteral(script) + "; END IF; END"
+	if err := executeDDL(ctx, admin, "DO "+pg.QuoteLiteral(block)); err != nil {
+		return fmt.Errorf("drop role %s: %w", role, err)
+	}
+	return nil
+}
+
+// formatDropRole returns the statement that drops role if it exists. One on which another database depends, such as a restored dump, only loses its login.
+func formatDropRole(role string) string {
+	return pg.FormatSQL(`DO $$ BEGIN
 		IF to_regrole('@role@') IS NULL THEN RETURN; END IF;
 		DROP OWNED BY @role@;
 		BEGIN
 			DROP ROLE @role@;
 		EXCEPTION WHEN dependent_objects_still_exist THEN
 			ALTER ROLE @role@ NOLOGIN NOREPLICATION NOBYPASSRLS PASSWORD NULL;
-		END; END $$`, pg.Operands{"role": role}))
-	if err != nil {
-		return fmt.Errorf("drop role %s: %w", role, err)
-	}
-	return nil
+		END; END $$;`, pg.Operands{"role": role})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 //go:embed admin.sql
@@ -41,7 +42,7 @@ const listTransfersSQL = `
 // formatAdminSchema returns the script that defines the schema cellshift_admin for role.
 func formatAdminSchema(role string) string {
 	return fmt.Sprintf(createAdminSchemaSQL, role) + fence.FormatEventTriggerSQL("cellshift_admin") +
-		strings.Replace(adminSQL, "@public_catalog_objects@", fence.PublicCatalogObjectsSQL, 1)
+		strings.NewReplacer("@public_catalog_objects@", fence.PublicCatalogObjectsSQL, "@replication_role@", pg.GetReplicationRoleName(role)).Replace(adminSQL)
 }
 
 // transferOwnership locks one relation at a time. The functions change their owner together with the event triggers.

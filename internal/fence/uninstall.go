@@ -50,7 +50,7 @@ func dropReplicationObjects(ctx context.Context, conn *pgx.Conn) error {
 	// Origins belong to the server, so their names contain the OID of their database. The
 	// privilege to drop one is needed only if there is one.
 	const dropSQL = `DO $$ DECLARE name text; BEGIN
-		PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, 'cellshift_');
+		PERFORM @drop_slot@(slot_name) FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, 'cellshift_');
 		FOR name IN SELECT roname FROM pg_replication_origin, pg_database
 			WHERE datname = current_database() AND starts_with(roname, 'cellshift_' || pg_database.oid || '_')
 		LOOP PERFORM pg_replication_origin_drop(name); END LOOP; END $$`
@@ -58,7 +58,7 @@ func dropReplicationObjects(ctx context.Context, conn *pgx.Conn) error {
 		WHERE datname = current_database() AND pid <> pg_backend_pid() AND (application_name = 'cellshift' AND usename = SESSION_USER
 			OR pid IN (SELECT active_pid FROM pg_replication_slots WHERE starts_with(slot_name, 'cellshift_')))`
 	return pollUntil(ctx, func() (bool, error) {
-		err := executeSQL(ctx, conn, dropSQL)
+		err := pg.DropSlots(ctx, conn, dropSQL)
 		if pg.HasCode(err, pgerrcode.ObjectInUse) {
 			return false, executeSQL(ctx, conn, terminateSQL)
 		}

@@ -168,6 +168,7 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 	registeredCount := 0
 	// A failover ends the session, so the hosts are read again only while a replaced primary has not returned as a standby.
 	primaryHostCount := 0
+	m.runStep(ctx, "replication role", reconcileTimeout, func(ctx context.Context) error { return m.checkReplicationRole(ctx, s) })
 	for !s.IsClosed() {
 		claimed := m.fleet.tenants.claimed.GetChannel()
 		if primaryHostCount != 1 && hosts.isDue() {

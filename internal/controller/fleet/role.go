@@ -157,6 +157,21 @@ func needsRoleRepair(record *authorityv1.Cell, cause error) bool {
 	return record.GetRoleDsn() != "" && (cellrole.IsLoginError(cause) || pg.HasCode(cause, pgerrcode.InsufficientPrivilege))
 }
 
+// checkReplicationRole requests a repair if the cell's role is from an earlier release, or if this primary refuses the replication role.
+func (m *monitor) checkReplicationRole(ctx context.Context, s session) error {
+	if !cellrole.IsCellRole(s.Conn) {
+		return nil
+	}
+	if hasRole, err := cellrole.HasReplicationRole(ctx, s.Conn); err != nil || hasRole {
+		return err
+	}
+	select {
+	case m.roleRepairs <- struct{}{}:
+	default: // A repair is running, or has just ended.
+	}
+	return nil
+}
+
 // repairRole undoes a failover, a restore or a statement that has changed the role of a registered cell.
 func (f *Fleet) repairRole(ctx context.Context, name string) error {
 	return useSuperuser(ctx, name, f.store.Cells.Get(name), func(admin session) error {

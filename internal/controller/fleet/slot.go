@@ -52,7 +52,7 @@ func (g *slotGuard) enforceBudget(ctx context.Context, s session) (int64, error)
 	case time.Since(g.neededTime) < idleSlotTimeout:
 		return *retainedBytes, nil
 	}
-	_, err := s.Exec(ctx, `SELECT pg_terminate_backend(active_pid, 500), pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1`, slotName)
+	err := pg.DropSlots(ctx, s.Conn, `SELECT pg_terminate_backend(active_pid, 500), @drop_slot@(slot_name) FROM pg_replication_slots WHERE slot_name = `+pg.QuoteLiteral(slotName))
 	if err != nil && !pg.HasCode(err, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
 		return *retainedBytes, fmt.Errorf("drop the replication slot: %w", err)
 	}

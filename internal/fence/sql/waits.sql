@@ -7,7 +7,7 @@ CREATE OR REPLACE VIEW cellshift.open_transaction AS
 SELECT locks.virtualtransaction AS identifier, locks.pid, coalesce(activity.xact_start, prepared.prepared) AS start_time,
     locks.is_writer, cellshift.widen_xid(activity.backend_xmin) AS snapshot_xmin,
     coalesce(activity.application_name = 'pg_dump', false) AS is_dump,
-    coalesce(activity.application_name = 'cellshift' AND activity.usename = SESSION_USER, false) AS is_cellshift,
+    coalesce(activity.application_name = 'cellshift' AND (activity.usename = SESSION_USER OR activity.usename ~ '^cellshift_cell_.*[$]replication$'), false) AS is_cellshift,
     CASE WHEN locks.pid IS NULL THEN format('prepared transaction %L of role %s, prepared %s ago', gid, owner, date_trunc('second', clock_timestamp() - prepared.prepared))
         ELSE format('transaction of pid %s (role %s, application "%s"), open for %s', locks.pid, activity.usename, activity.application_name,
             coalesce(date_trunc('second', clock_timestamp() - activity.xact_start)::text, 'an unknown time')) END AS description,

@@ -96,7 +96,11 @@ func (reader *Reader) openStream(ctx context.Context, conn *pgx.Conn, dsn domain
 	if err != nil {
 		return err
 	}
-	reader.stream, err = startStream(ctx, dsn, slotName, func() bool { return reader.urgentCount.Load() > 0 })
+	access, err := pg.ReadSlotAccess(ctx, conn)
+	if err != nil {
+		return err
+	}
+	reader.stream, err = startStream(ctx, dsn, access, slotName, func() bool { return reader.urgentCount.Load() > 0 })
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ const isSlotUsableSQL = `EXISTS (SELECT FROM pg_replication_slots WHERE slot_nam
 // dropLostSlotSQL takes a lock, so that it cannot drop a slot that has replaced the lost one.
 // Both statements travel in one message, so a paused client cannot hold the lock.
 const dropLostSlotSQL = `SELECT pg_advisory_xact_lock(hashtextextended('replication slot', 4));
-	SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE wal_status = 'lost' AND slot_name = ` + slotNameSQL
+	SELECT @drop_slot@(slot_name) FROM pg_replication_slots WHERE wal_status = 'lost' AND slot_name = ` + slotNameSQL
 
 const requestRestartPointSQL = `DO $$ BEGIN
 	IF has_function_privilege(to_regproc('pg_catalog.pg_log_standby_snapshot'), 'EXECUTE') THEN PERFORM pg_log_standby_snapshot(); END IF;
@@ -84,7 +84,7 @@ func ensureUsableSlot(ctx context.Context, conn *pgx.Conn) error {
 		case !exists:
 			err = createSlot(ctx, conn, slotName)
 		case isLost:
-			err = conn.PgConn().Exec(ctx, dropLostSlotSQL).Close()
+			err = pg.DropSlots(ctx, conn, dropLostSlotSQL)
 		default: // Another session is creating the slot, which disappears if that fails.
 			err = pg.Sleep(ctx, slotPollInterval)
 		}
@@ -104,8 +104,7 @@ func createSlot(ctx context.Context, conn *pgx.Conn, slotName string) error {
 	}
 	// The function changes the session's resource owner when it decodes a concurrent transaction's DDL. So it
 	// must be a top-level statement that reads no table: otherwise the server fails to release that table.
-	_, err := conn.Exec(ctx, `SELECT pg_create_logical_replication_slot($1, 'pgoutput')`, slotName)
-	return err
+	return pg.ExecuteWithReplication(ctx, conn, fmt.Sprintf(`SELECT pg_create_logical_replication_slot(%s, 'pgoutput')`, pg.QuoteLiteral(slotName)))
 }
 
 // AdvanceIdleSlot releases the log that the slot retains, without ending incarnation. It does nothing
@@ -125,8 +124,8 @@ func AdvanceIdleSlot(ctx context.Context, conn *pgx.Conn, incarnation Incarnatio
 		incarnation, position)
 	if err == nil && tag.RowsAffected() > 0 {
 		// As in createSlot, the statement must read no table.
-		_, err = conn.Exec(ctx, `SELECT pg_replication_slot_advance(slot_name, $1::text::pg_lsn) FROM pg_get_replication_slots()
-			WHERE slot_name = $2 AND confirmed_flush_lsn < $1::text::pg_lsn`, position, slotName)
+		err = pg.ExecuteWithReplication(ctx, conn, fmt.Sprintf(`SELECT pg_replication_slot_advance(slot_name, %[1]s) FROM pg_get_replication_slots()
+			WHERE slot_name = %[2]s AND confirmed_flush_lsn < %[1]s`, pg.QuoteLiteral(position), pg.QuoteLiteral(slotName)))
 	}
 	if err != nil && !pg.HasCode(err, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
 		return fmt.Errorf("advance replication slot: %w", err)
@@ -136,7 +135,7 @@ func AdvanceIdleSlot(ctx context.Context, conn *pgx.Conn, incarnation Incarnatio
 
 // DropIdleSlot drops the cell's slot unless a reader is using it.
 func DropIdleSlot(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE NOT active AND slot_name = `+slotNameSQL)
+	err := pg.DropSlots(ctx, conn, `SELECT @drop_slot@(slot_name) FROM pg_replication_slots WHERE NOT active AND slot_name = `+slotNameSQL)
 	if err != nil && !pg.HasCode(err, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
 		return fmt.Errorf("drop replication slot: %w", err)
 	}

@@ -43,7 +43,7 @@ func (reader *batchingReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func startStream(ctx context.Context, dsn domain.DSN, slotName string, isUrgent func() bool) (*stream, error) {
+func startStream(ctx context.Context, dsn domain.DSN, access pg.SlotAccess, slotName string, isUrgent func() bool) (*stream, error) {
 	config, err := pg.ParseConfig(dsn)
 	if err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func startStream(ctx context.Context, dsn domain.DSN, slotName string, isUrgent 
 	config.BuildFrontend = func(input io.Reader, output io.Writer) *pgproto3.Frontend {
 		return pgproto3.NewFrontend(bufio.NewReaderSize(&batchingReader{source: input, isUrgent: isUrgent}, 256<<10), output)
 	}
-	conn, err := pgconn.ConnectConfig(ctx, &config.Config)
+	conn, err := access.OpenSession(ctx, &config.Config)
 	if err != nil {
 		return nil, fmt.Errorf("open replication connection: %w", err)
 	}

@@ -87,6 +87,11 @@ func readSettings(ctx context.Context, q pg.Querier) (cellSettings, error) {
 			err = nil
 		}
 	}
+	if err == nil && !s.canReplicate {
+		var access pg.SlotAccess
+		access, err = pg.ReadSlotAccess(ctx, q)
+		s.canReplicate = access.UsesReplicationRole()
+	}
 	if err == nil {
 		s.missingCatalogPrivileges, err = fence.ListMissingCatalogPrivileges(ctx, q)
 	}

@@ -1,0 +1,53 @@
+package cellrole
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+const createReplicationRoleSQL = `
+	DO $$ BEGIN IF to_regrole('@role@') IS NULL THEN CREATE ROLE @role@; END IF; END $$;
+	ALTER ROLE @role@ LOGIN INHERIT REPLICATION NOBYPASSRLS NOSUPERUSER NOCREATEROLE NOCREATEDB PASSWORD @verifier@ VALID UNTIL 'infinity';
+	GRANT CONNECT ON DATABASE @database@ TO @role@;
+	DO $$ BEGIN IF current_setting('server_version_num')::int >= 160000 THEN GRANT pg_use_reserved_connections TO @role@; END IF; END $$`
+
+// installReplicationRole gives REPLICATION to a second role, which runs none of the application's code. The cell's role,
+// whose DSN is roleDSN, has it only if a server refuses the second one.
+func installReplicationRole(ctx context.Context, admin *pgx.Conn, roleDSN domain.DSN) error {
+	login, err := pg.ParseConfig(roleDSN)
+	if err != nil {
+		return err
+	}
+	replicationRole := pg.GetReplicationRoleName(login.User)
+	if err := createLoginRole(ctx, admin, createReplicationRoleSQL, replicationRole, login.Password, login.Database); err != nil {
+		return err
+	}
+	switch err := checkLogin(ctx, pg.ReplaceLogin(roleDSN, replicationRole, login.Password, login.Database)); {
+	case errors.Is(err, ErrLoginRefused):
+		slog.WarnContext(ctx, "the cell's role keeps REPLICATION, which a table's owner can obtain; admit the replication role in pg_hba.conf and repeat `cell add`",
+			"replication_role", replicationRole, "error", err)
+		return executeDDL(ctx, admin, fmt.Sprintf("ALTER ROLE %s REPLICATION; %s", login.User, formatDropRole(replicationRole)))
+	case err != nil:
+		return err
+	}
+	return executeDDL(ctx, admin, fmt.Sprintf("ALTER ROLE %s NOREPLICATION; SELECT cellshift_admin.grant_catalog_access()", login.User))
+}
+
+// HasReplicationRole reports whether conn's role lacks REPLICATION, and the role that has it instead can log in.
+func HasReplicationRole(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	access, err := pg.ReadSlotAccess(ctx, conn)
+	if err != nil || !access.UsesReplicationRole() {
+		return false, err
+	}
+	if err = pg.ExecuteWithReplication(ctx, conn, "SELECT"); IsLoginError(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
