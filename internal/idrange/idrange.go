@@ -35,13 +35,13 @@ type Store interface {
 // If the cell holds IDs inside the shares of other cells, those are replaced too. The fence
 // must be installed. It writes nothing when all shares are valid.
 func AssignShares(ctx context.Context, store Store, cellName domain.CellName, cells map[domain.CellName]domain.DSN, schema *tenancy.Schema) error {
-	return allocator{store, cells, schema}.reconcileFleet(ctx, cellName)
+	return allocator{store: store, cells: cells, schema: schema}.reconcileFleet(ctx, cellName)
 }
 
 // PrepareMove does what AssignShares does for both cells, and makes the target's shares of
 // ordered sequences lie above the source's. See CheckOrder.
 func PrepareMove(ctx context.Context, store Store, source, target domain.CellName, cells map[domain.CellName]domain.DSN, schema *tenancy.Schema) error {
-	return allocator{store, cells, schema}.reconcileFleet(ctx, source, target)
+	return allocator{store, cells, schema, source}.reconcileFleet(ctx, source, target)
 }
 
 // RecordShares raises a ledger that was restored from a backup above a cell's shares and IDs, and
@@ -58,7 +58,7 @@ func RecordShares(ctx context.Context, store Store, cellName domain.CellName, ds
 			entry.GrantRequest, entry.GrantFirst = 0, 0
 		}
 		for _, state := range surveyed.sequences {
-			current.getEntry(state).recordSequence(state)
+			current.getEntry(state).recordSequence(state, false)
 		}
 	})
 }
@@ -81,6 +81,8 @@ type allocator struct {
 	store  Store
 	cells  map[domain.CellName]domain.DSN
 	schema *tenancy.Schema
+	// source is the cell that a tenant is about to leave, or empty.
+	source domain.CellName
 }
 
 // reconcileFleet reconciles the named cells, and the others if that invalidated their shares.
@@ -130,6 +132,9 @@ func (a allocator) reconcileCells(ctx context.Context, names []domain.CellName) 
 	var allocations []allocation
 	err = updateLedger(ctx, a.store, func(current *ledger) {
 		allocations, invalidatedShares = current.allocateShares(surveys)
+		if names[0] == a.source {
+			current.recordSource(surveys[0])
+		}
 	})
 	if err != nil {
 		return false, err

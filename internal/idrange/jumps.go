@@ -73,7 +73,7 @@ func (plan *jumpPlan) reconcileCell(ctx context.Context, name domain.CellName) (
 	plan.jumps = append(plan.jumps, allocations[0].listJumps(name)...)
 	for _, granted := range allocations[0].grants {
 		state := granted.sequence
-		state.position, state.share, state.isShareCurrent, state.isShareOccupied = state.position+granted.getJump(), granted.share, true, false
+		state.position, state.share, state.shareHolder, state.isShareOccupied = state.position+granted.getJump(), granted.share, plan.surveys[name].holder, false
 	}
 	return invalidatedShares, nil
 }
@@ -88,7 +88,7 @@ func readSurvey(ctx context.Context, name domain.CellName, dsn domain.DSN, schem
 		return nil, err
 	}
 	defer pg.Close(current.conn)
-	current.holder = string(name)
+	current.databaseID = string(name)
 	var hasShareTable bool
 	if err = current.conn.QueryRow(ctx, `SELECT to_regclass('cellshift.sequence_share') IS NOT NULL`).Scan(&hasShareTable); err == nil {
 		err = current.readCell(ctx, schema, hasShareTable)

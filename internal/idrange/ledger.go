@@ -45,6 +45,8 @@ type ledger struct {
 	// CellIndexes select the range in which a new sequence starts, before it has a share.
 	CellIndexes map[domain.CellName]int `json:"cell_indexes"`
 	Sequences   map[string]*ledgerEntry `json:"sequences"`
+	// Sources has the cells that a tenant may have left.
+	Sources map[domain.CellName]sourceHistory `json:"sources,omitempty"`
 }
 
 type ledgerEntry struct {
@@ -75,7 +77,7 @@ type grant struct {
 }
 
 func parseLedger(stored []byte) (*ledger, error) {
-	current := &ledger{Version: ledgerVersion, CellIndexes: map[domain.CellName]int{}, Sequences: map[string]*ledgerEntry{}}
+	current := &ledger{Version: ledgerVersion, CellIndexes: map[domain.CellName]int{}, Sequences: map[string]*ledgerEntry{}, Sources: map[domain.CellName]sourceHistory{}}
 	if err := decodeLedger(stored, current); err != nil {
 		return nil, err
 	}
@@ -104,8 +106,13 @@ func updateLedger(ctx context.Context, store Store, change func(*ledger)) error 
 // those of the cells before it. invalidatedShares is true if a Base passed a granted range.
 func (l *ledger) allocateShares(surveys []*survey) (allocations []allocation, invalidatedShares bool) {
 	for _, current := range surveys {
+		current.holder = l.recordServerStart(current)
+		_, isKnownCell := l.CellIndexes[current.cellName]
 		for _, state := range current.sequences {
-			if l.getEntry(state).recordSequence(state) {
+			entry := l.getEntry(state)
+			state.isShareCurrent = state.shareHolder == current.holder
+			// A lost ledger has granted the share of an unknown cell, and this one may have granted that range again.
+			if entry.recordSequence(state, !isKnownCell && state.share != share{} && state.share.first <= entry.High) {
 				invalidatedShares = true
 			}
 		}
@@ -170,7 +177,7 @@ func hashRequest(current *survey, state *sequence) uint64 {
 
 // recordSequence raises the entry above everything that the cell has issued or holds. It
 // returns true if that invalidates a granted range.
-func (e *ledgerEntry) recordSequence(state *sequence) bool {
+func (e *ledgerEntry) recordSequence(state *sequence, isShareContested bool) bool {
 	// A ledger that was restored from a backup learns of later grants here.
 	e.Base = max(e.Base, state.share.base)
 	if state.share.last > e.High {
@@ -179,10 +186,10 @@ func (e *ledgerEntry) recordSequence(state *sequence) bool {
 
 	// Rows of other cells' shares arrive by moves, so a high ID alone does not prove an explicit one.
 	var unmanaged ordinal
-	if !state.share.contains(state.position) && !e.isInLatestGrant(state) {
+	if isShareContested || !state.share.contains(state.position) && !e.isInLatestGrant(state) {
 		unmanaged = state.position
 	}
-	if state.highestID > e.High || state.isShareOccupied || (state.share == share{} && !e.isInLatestGrant(state)) {
+	if isShareContested || state.highestID > e.High || state.isShareOccupied || (state.share == share{} && !e.isInLatestGrant(state)) {
 		unmanaged = max(unmanaged, state.highestID)
 	}
 	if unmanaged == 0 {

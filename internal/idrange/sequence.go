@@ -73,7 +73,8 @@ type sequence struct {
 	// highestID is the highest value in probes, outliers excluded; zero if there is none.
 	highestID ordinal
 	// share is the zero value if the cell has none.
-	share share
+	share       share
+	shareHolder string
 	// isShareCurrent is false if the share was granted to another cell, database or timeline.
 	isShareCurrent bool
 	// isShareOccupied is true if a row has an ID in the unissued part of the share.

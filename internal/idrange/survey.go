@@ -22,8 +22,11 @@ var errUnknownCell = errors.New("cell is not registered")
 type survey struct {
 	conn     *pgx.Conn
 	cellName domain.CellName
-	// holder changes when the database is cloned, restored or promoted, since it may then
+	// databaseID changes when the database is cloned, restored or promoted, since it may then
 	// have lost the record of IDs that were issued and have already moved.
+	databaseID  string
+	serverStart string
+	// holder is databaseID with the ledger's addition.
 	holder       string
 	cellIndex    int
 	sequences    []*sequence
@@ -105,9 +108,9 @@ func (s *survey) readPositions(ctx context.Context, hasShareTable bool) error {
 func (s *survey) queueShareReads(batch *pgx.Batch) {
 	batch.Queue(`SELECT pg_advisory_xact_lock_shared($1)`, shareLockKey)
 	batch.Queue(`SELECT concat_ws('/', $1::text, (SELECT oid FROM pg_database WHERE datname = current_database()),
-			'cellshift.sequence_share'::regclass::oid, left(pg_walfile_name(pg_current_wal_lsn()), 8)),
+			'cellshift.sequence_share'::regclass::oid, left(pg_walfile_name(pg_current_wal_lsn()), 8)), extract(epoch FROM pg_postmaster_start_time())::text,
 		COALESCE((SELECT cell_index FROM cellshift.sequence_setting), -1)`, s.cellName).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&s.holder, &s.cellIndex) })
+		QueryRow(func(row pgx.Row) error { return row.Scan(&s.databaseID, &s.serverStart, &s.cellIndex) })
 	batch.Queue(`SELECT sequence_name, is_descending, holder, first_value, last_value, base_value, is_ordered
 		FROM cellshift.sequence_share ORDER BY sequence_name COLLATE "C"`).Query(s.scanShares)
 }
@@ -125,7 +128,7 @@ func (s *survey) scanShares(rows pgx.Rows) error {
 		}
 		if index := slices.IndexFunc(s.sequences, func(state *sequence) bool { return state.sequenceKey == key }); index >= 0 {
 			s.sequences[index].share = share{key.toOrdinal(first), key.toOrdinal(last), key.toOrdinal(base)}
-			s.sequences[index].isShareCurrent = holder == s.holder
+			s.sequences[index].shareHolder = holder
 		}
 		return nil
 	})

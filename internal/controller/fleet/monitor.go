@@ -126,6 +126,7 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 	slot := &slotGuard{fleet: m.fleet, neededTime: time.Now()}
 	// A failover ends the session, so each session starts with a reconciliation.
 	var reconciliation, sampling schedule
+	m.runStep(ctx, "restored shares", reconcileTimeout, func(ctx context.Context) error { return m.fleet.replaceRestoredShares(ctx, s) })
 	for !s.IsClosed() {
 		if sampling.isDue() {
 			m.runStep(ctx, "connections", checkTimeout, func(ctx context.Context) error {
@@ -207,7 +208,7 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 		if schema := m.fleet.getInstallation(m.name).schema; schema != nil && shares.isDue() && m.fleet.store.IsAvailable() {
 			m.runStep(ctx, "sequences", time.Minute, func(ctx context.Context) error {
 				defer shares.postponeStep(time.Now(), sharesInterval)
-				return idrange.AssignShares(ctx, authority.LedgerStore{Store: m.fleet.store}, domain.CellName(m.name), m.fleet.listDSNs(), schema)
+				return m.fleet.assignShares(ctx, m.name, schema)
 			})
 		}
 		if m.fleet.getInstallation(m.name).schema != nil && predicates.isDue() {
