@@ -52,15 +52,16 @@ type transition struct {
 
 // Run schedules until ctx ends. The coordinator runs it.
 func (s *Scheduler) Run(ctx context.Context) {
-	var admissions sync.WaitGroup
-	defer admissions.Wait()
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { s.endLapsedTransactions(ctx) })
 	for {
 		changed := s.store.Tenants.Changed.GetChannel()
 		if s.store.IsAvailable() {
 			running := s.fleet.ListTenantsWithJob()
 			for _, tenant := range running {
 				if tenant.GetJob().GetNeedsAdmission() && s.isRetryDue(tenant) {
-					s.startAdmission(ctx, tenant, &admissions)
+					s.startAdmission(ctx, tenant, &workers)
 				}
 			}
 			s.applyTransitions(ctx, slices.Concat(s.assignJobs(running), s.endReverseJobs(running), s.postponeReleases(running), s.dequeueMoves(running)))
