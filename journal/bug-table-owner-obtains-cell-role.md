@@ -1,0 +1,15 @@
+# A table's owner can run code as the cell's role
+
+**Found by** the independent check of access. A function in a partial index ran as the cell's role, with `REPLICATION`, another owner's table and the fence's state. It also ran in a superuser's write of a child table.
+
+**Cause.** The planner evaluates an index's constant expressions as the querying role.
+
+**Fixed: `REPLICATION`.** It reached beyond the database: a base backup, and every slot of the server. A second role has it, and uses only `pg_catalog`. That role cannot read `cellshift.cell_identity`, which the owner could replace with a view, so its session compares the server's start time with a verified one. A `SECURITY DEFINER` function drops Cellshift's own slots, so that the WAL budget needs no free connection. It cannot create them, which must be a top-level statement.
+
+**Cost.** One more connection while a slot is created or advanced. Where `pg_hba.conf` names only the cell's role, that keeps `REPLICATION`, since an upgrade must not stop moves.
+
+**Not fixed: the other tables and the fence's state.** A mover writes rows, its lease check and its progress in one transaction, and so under one login. `SET ROLE` can be reset by the function, and a [restricted operation](cell-role.md) cannot cover `COPY` or a read. Refusing tables whose indexes, checks or domains call the application's functions would refuse ordinary schemas.
+
+**Not fixed: the superuser's write.** The fence must find the row's parent in the writer's transaction, and every plan for that table evaluates its indexes' expressions. With all kinds of index scan disabled, the function still ran. Another role for the lookup would change its privileges, but not the session.
+
+**Tests.** `TestCellRoleLosesReplicationWhereReplicationRoleIsAdmitted`. Under test/bugs/access, `table-owner-obtains-cell-role.sh` and `superuser-write-runs-owner-function.sh` are expected failures.
