@@ -175,7 +175,7 @@ func (writer *writer) changeSubtree(ctx context.Context) error {
 	var groupID string
 	//nolint:misspell // GitLab's column names
 	err := conn.QueryRow(ctx, `WITH subgroup AS (INSERT INTO namespaces (name, path, type, parent_id) VALUES ($1, $1, 'Group', $2::text::integer) RETURNING id),
-		project_namespace AS (INSERT INTO namespaces (name, path, type, parent_id) SELECT $1, $1, 'Project', id FROM subgroup RETURNING id, parent_id),
+		project_namespace AS (INSERT INTO namespaces (name, path, type, parent_id) SELECT $1, $1 || '/project', 'Project', id FROM subgroup RETURNING id, parent_id),
 		project AS (INSERT INTO projects (name, path, namespace_id, project_namespace_id) SELECT $1, $1, parent_id, id FROM project_namespace RETURNING id),
 		issue AS (INSERT INTO issues (project_id, title) SELECT id, $1 FROM project RETURNING id, project_id),
 		note AS (INSERT INTO notes (project_id, noteable_type, noteable_id) SELECT project_id, 'Issue', id FROM issue)

@@ -18,7 +18,7 @@ const partitionDDL = `DO $$ DECLARE name text; BEGIN
 	END LOOP; END $$`
 
 // writerColumnsDDL adds the columns that the writer names, and that no rule reads.
-const writerColumnsDDL = `ALTER TABLE namespaces ADD name text, ADD path text, ADD type text;
+const writerColumnsDDL = `ALTER TABLE namespaces ADD name text, ADD path text UNIQUE, ADD type text;
 	ALTER TABLE projects ADD name text, ADD path text, ADD project_namespace_id bigint REFERENCES namespaces ON DELETE CASCADE;
 	CREATE INDEX ON projects (project_namespace_id); ALTER TABLE issues ADD title text`
 
