@@ -74,9 +74,9 @@ func (f *Fleet) readUniqueIdentity(ctx context.Context, s session) (databaseIden
 	return identity, nil
 }
 
-// pg_restore creates constraints after it has loaded the rows, and publications after the triggers.
+// pg_restore creates constraints after it has loaded the rows, publications after the triggers, and event triggers after all other definitions and grants.
 const restoreProgressSQL = `SELECT to_regnamespace('cellshift') IS NULL OR to_regclass('cellshift.ownership_pkey') IS NOT NULL,
-	EXISTS (SELECT FROM pg_publication WHERE pubname = $1)`
+	EXISTS (SELECT FROM pg_publication WHERE pubname = $1), EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cellshift_sql_drop')`
 
 // openCellSession is openSession for a registered cell. An address can lead to any database, so nothing is written before checkCellDatabase.
 func (f *Fleet) openCellSession(ctx context.Context, name string, dsn domain.DSN, adjustments ...func(*pgconn.Config)) (session, error) {
@@ -103,11 +103,18 @@ func checkCellDatabase(ctx context.Context, s session, record *authorityv1.Cell)
 	if identity.namesOtherCell(s.name) || !identity.matchesCell(s.name, record.GetIdentity()) {
 		return newWrongDatabaseError(s.name, identity)
 	}
-	var hasConstraints, hasPublication bool
-	if err := s.QueryRow(ctx, restoreProgressSQL, fence.Publication).Scan(&hasConstraints, &hasPublication); err != nil {
+	var hasConstraints, hasPublication, hasEventTriggers bool
+	if err := s.QueryRow(ctx, restoreProgressSQL, fence.Publication).Scan(&hasConstraints, &hasPublication, &hasEventTriggers); err != nil {
 		return fmt.Errorf("check schema cellshift: %w", err)
 	}
-	if !hasConstraints || !hasPublication && identity.physicalID != record.GetIdentity() {
+	isPartial := !hasConstraints || !hasPublication && identity.physicalID != record.GetIdentity()
+	// In any database but a restored dump, the installation replaces what is missing.
+	if !isPartial && (!hasPublication || !hasEventTriggers && record.GetRoleDsn() != "") {
+		if isPartial, err = fence.IsUnconfirmedDump(ctx, s.Conn, record.GetIdentity()); err != nil {
+			return err
+		}
+	}
+	if isPartial {
 		return fmt.Errorf("cell %s is %w: its database is a partly restored dump; if the restore has ended, repeat `cellshift cell add`", s.name, ErrUnreachable)
 	}
 	return nil

@@ -109,6 +109,12 @@ func (f *Fleet) checkRemovable(ctx context.Context, name string, access *authori
 		}
 	}
 	err = restoreRole(ctx, name, access)
+	if err == nil && !force {
+		// Only the last step of the removal uses this DSN.
+		if err = useSuperuser(ctx, name, access, func(session) error { return nil }); err != nil {
+			err = fmt.Errorf("%w; if the cell's DSN has changed, repeat `cellshift cell add` first", err)
+		}
+	}
 	if err == nil {
 		err = useRecord(ctx, name, access, func(s session) error {
 			if err := fence.CheckUninstallable(ctx, s); err != nil || force {
