@@ -133,8 +133,10 @@ BEGIN
     IF NOT cellshift.is_mover_session() THEN
         PERFORM FROM cellshift.open_migration WHERE id = current_setting('cellshift.migration', true) FOR SHARE;
         IF NOT FOUND THEN
+            -- No handler for OTHERS may hide this. Without the field SCHEMA, no client retries it.
             RAISE EXCEPTION 'global table % is read-only on this cell: its home is cell %', root, home_cell USING
-                ERRCODE = 'read_only_sql_transaction', CONSTRAINT = 'cellshift_global', DETAIL = json_build_object('home', home_cell),
+                ERRCODE = coalesce(nullif(cellshift.select_refusal_code(), '40001'), 'read_only_sql_transaction'),
+                CONSTRAINT = 'cellshift_global', DETAIL = json_build_object('home', home_cell),
                 HINT = format('Send the transaction to the home, through a router with dbname=DATABASE@cell:%s.', home_cell);
         END IF;
     END IF;
