@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -127,7 +128,7 @@ func (application applicationTriggers) listTriggers(table *tenancy.Table, home, 
 	case isGlobal && home != name:
 		return append(listReplicaTriggers(home), application.listOriginTriggers(table)...)
 	case isGlobal && table.KeyIsUnique:
-		return listHomeTriggers(table, strict)
+		return listHomeTriggers(table, home, strict)
 	case home != name:
 		return listReferenceTriggers(table)
 	}
@@ -199,6 +200,16 @@ func Uninstall(ctx context.Context, conn *pgx.Conn) error {
 	}
 	if err != nil {
 		return fmt.Errorf("drop the triggers for global tables: %w", err)
+	}
+	return nil
+}
+
+// DemoteFormerHome makes a cell that takes itself for the home refuse global writes, unless it is home. Unlike Install, it needs no table lock and no matching schema.
+func DemoteFormerHome(ctx context.Context, querier pg.Querier, home domain.CellName) error {
+	// The commit waits for no standby, like the confirmation that follows it. A backup from an earlier format version lacks the table.
+	_, err := querier.Exec(ctx, `UPDATE cellshift.global_state SET home_cell = $1 WHERE is_home AND $1 NOT IN ('', home_cell) RETURNING set_config('synchronous_commit', 'local', true)`, home)
+	if err != nil && !pg.HasCode(err, pgerrcode.UndefinedTable) {
+		return fmt.Errorf("record that cell %s is the home of the global tables: %w", home, err)
 	}
 	return nil
 }

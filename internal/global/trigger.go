@@ -52,6 +52,10 @@ DECLARE
     key_hashes bigint[];
     deletion_number bigint := nullif(current_setting('cellshift.global_deletion_number', true), '');
 BEGIN
+    -- A restored server can be a former home: see DemoteFormerHome.
+    IF cellshift.require_confirmed_server() THEN
+        PERFORM cellshift.admit_replica_write(root, home_cell) FROM cellshift.global_state WHERE home_cell <> @home@;
+    END IF;
     IF TG_OP = 'TRUNCATE' AND is_referenced THEN
         RAISE EXCEPTION 'global table % cannot be truncated, because rows on other cells can reference it', root USING ERRCODE = 'object_not_in_prerequisite_state';
     ELSIF TG_OP = 'TRUNCATE' THEN
@@ -169,7 +173,7 @@ const referenceWait = `
         is_current := cellshift.poll_global_cycle(start_cycle, start_time);
     END LOOP;`
 
-func listHomeTriggers(table *tenancy.Table, strict strictColumns) []trigger {
+func listHomeTriggers(table *tenancy.Table, home domain.CellName, strict strictColumns) []trigger {
 	referrers := listReferrers(table)
 	var referenced []tenancy.Column
 	for _, origin := range referrers {
@@ -181,7 +185,7 @@ func listHomeTriggers(table *tenancy.Table, strict strictColumns) []trigger {
 	}
 	key := listKeyColumns(table)
 	source := pg.FormatSQL(homeSource, pg.Operands{
-		"is_referenced": strconv.FormatBool(len(referrers) > 0), "deletion_blocker": blocker, "deletion_remedy": remedy,
+		"home": pg.QuoteLiteral(home), "is_referenced": strconv.FormatBool(len(referrers) > 0), "deletion_blocker": blocker, "deletion_remedy": remedy,
 		"old_key": formatValues(key, "OLD"), "new_key": formatValues(key, "NEW"),
 		"old_referenced": formatValues(referenced, "OLD"), "new_referenced": formatValues(referenced, "NEW"),
 		"old_hashes": formatHashes(referrers, "OLD"), "new_hashes": formatHashes(referrers, "NEW"), "cascaded_tables": pg.QuoteArray(listCascadedTables(referrers)),

@@ -229,3 +229,14 @@ func (m *monitor) watchGlobalTables(ctx context.Context, s session) error {
 	}
 	return nil
 }
+
+// demoteFormerHome precedes the confirmation of a server, which can have been restored to a time when it was the home.
+func (f *Fleet) demoteFormerHome(ctx context.Context, s session) error {
+	config, err := f.readTenancy(ctx)
+	if errors.Is(err, authority.ErrInvalidState) {
+		return nil // Without a tenancy file there is no home.
+	} else if err != nil {
+		return err
+	}
+	return global.DemoteFormerHome(ctx, s, config.GlobalHome)
+}

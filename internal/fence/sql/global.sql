@@ -152,6 +152,7 @@ LANGUAGE sql RETURN coalesce(pg_sequence_last_value('cellshift.global_cycle'), 0
 CREATE OR REPLACE FUNCTION cellshift.unblock_global_replicator() RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
+    start_time timestamptz := clock_timestamp();
     blocker_pids integer[];
     terminates_blockers boolean;
 BEGIN
@@ -162,7 +163,7 @@ BEGIN
         RAISE EXCEPTION 'this transaction waits for the global tables of this cell, and holds a lock that their replication needs' USING
             ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift';
     ELSIF terminates_blockers AND NOT EXISTS (TABLE cellshift.open_migration) THEN
-        PERFORM pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL) JOIN pg_roles ON oid = usesysid
+        PERFORM cellshift.terminate_transaction(pid, start_time) FROM pg_stat_get_activity(NULL) JOIN pg_roles ON oid = usesysid
         WHERE pid = ANY (blocker_pids) AND NOT rolsuper AND rolname <> CURRENT_USER;
     END IF;
 END $$;
