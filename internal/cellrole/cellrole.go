@@ -45,7 +45,8 @@ const createRoleSQL = `
 	GRANT pg_read_all_stats, pg_signal_backend TO @role@;
 	GRANT SET ON PARAMETER session_replication_role, deadlock_timeout, wal_compression TO @role@;
 	GRANT USAGE ON LANGUAGE plpgsql, sql TO @role@;
-	GRANT EXECUTE ON FUNCTION pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid, pg_replication_origin_session_setup, pg_stat_file(text) TO @role@;
+	GRANT EXECUTE ON FUNCTION pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid, pg_replication_origin_session_setup,
+		pg_replication_origin_session_reset, pg_replication_origin_session_is_setup, pg_stat_file(text) TO @role@;
 	DO $$ BEGIN IF current_setting('server_version_num')::int >= 160000 THEN
 		GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot TO @role@;
 		GRANT pg_use_reserved_connections TO @role@;

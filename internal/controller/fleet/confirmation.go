@@ -34,6 +34,9 @@ func (f *Fleet) confirmServer(ctx context.Context, s session) error {
 	if err := fence.Register(ctx, s.Conn, lostArrivals); err != nil {
 		return err
 	}
+	if err := f.demoteFormerHome(ctx, s); err != nil {
+		return err
+	}
 	if err := fence.ConfirmServer(ctx, s.Conn); err != nil || !cellrole.IsCellRole(s.Conn) {
 		return err
 	}

@@ -238,5 +238,5 @@ func (f *Fleet) demoteFormerHome(ctx context.Context, s session) error {
 	} else if err != nil {
 		return err
 	}
-	return global.DemoteFormerHome(ctx, s, config.GlobalHome)
+	return global.DemoteFormerHome(ctx, s, config.GetGlobalHome())
 }
