@@ -267,6 +267,7 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 	copied = keysByTable{}
 	var mutex sync.Mutex
 	for table, changed := range shared {
+		group.Go(func() error { return run.applier.ResumeReferences(ctx, table, changed) })
 		group.Go(func() error {
 			keys, err := run.applier.ListCopiedKeys(ctx, table, changed)
 			mutex.Lock()

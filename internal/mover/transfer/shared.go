@@ -61,6 +61,9 @@ func (applier *Applier) RefreshAllSharedRows(ctx context.Context) error {
 		if err == nil {
 			err = applier.copyAllCreatedRows(ctx, table)
 		}
+		if err == nil {
+			err = applier.resumeAllReferences(ctx, table)
+		}
 		if err != nil {
 			return err
 		}
@@ -171,7 +174,11 @@ func (applier *Applier) settleReferenceGroup(ctx context.Context, group []*refer
 	// Only keys that this call has tried to copy are settled; a concurrent chunk may add others.
 	err = applier.UseTarget(ctx, func(conn *pgx.Conn) error {
 		attempted := fmt.Sprintf(" AND d.key::text[] IN (SELECT %s FROM %s)", table.Target.GetKeySQL(first.parentColumns), GetKeyRelationSQL(first.parentColumns, pending))
-		if _, err := conn.Exec(ctx, fmt.Sprintf("DELETE %s%s AND CASE WHEN %s THEN NOT (%s) ELSE true END", pendingSQL, attempted, isAbsent, strings.Join(isRequired, " OR "))); err != nil {
+		deferSQL := ""
+		if slices.ContainsFunc(group, func(reference *reference) bool { return !reference.isRequired }) {
+			deferSQL = first.getDeferSQL(pendingSQL+attempted+" AND "+isAbsent) + ";"
+		}
+		if _, err := conn.Exec(ctx, deferSQL+fmt.Sprintf("DELETE %s%s AND CASE WHEN %s THEN NOT (%s) ELSE true END", pendingSQL, attempted, isAbsent, strings.Join(isRequired, " OR "))); err != nil {
 			return err
 		}
 		missing, err = collectKeys(ctx, conn, "SELECT DISTINCT d.key::text[] "+pendingSQL+attempted)
