@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -47,11 +48,35 @@ func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.Begi
 	if err == nil {
 		response.Cells, err = s.fleet.SetMigration(ctx, fence.MigrationID(id))
 	}
+	if err == nil {
+		err = s.recordMigratedCells(ctx, id, response.GetCells())
+	}
 	// After an error the caller does not receive id. A migration that it replaced can have changed some cells only, so the moves then stay paused.
 	if err != nil && !isReplacement {
 		err = errors.Join(err, s.resumeJobs(context.WithoutCancel(ctx), id, false))
 	}
 	return response, err
+}
+
+func (s operatorService) recordMigratedCells(ctx context.Context, id string, cells []*cellshiftv1.CellAddress) error {
+	_, err := s.store.Migration.Update(ctx, func(migration *authorityv1.Migration) error {
+		if migration.GetId() != id {
+			return errMigrationReplaced
+		}
+		migration.Cells = sliceutil.Map(cells, (*cellshiftv1.CellAddress).GetName)
+		return nil
+	})
+	return err
+}
+
+// checkMigratedCells fails if one of readyCells was added after the run had listed its cells.
+func checkMigratedCells(migration *authorityv1.Migration, readyCells []*cellshiftv1.CellAddress) error {
+	for _, cell := range readyCells {
+		if len(migration.GetCells()) > 0 && !slices.Contains(migration.GetCells(), cell.GetName()) {
+			return authority.NewError(authority.ErrInvalidState, "cell %s was added during this run, which has not migrated it", cell.GetName())
+		}
+	}
+	return nil
 }
 
 func (s operatorService) waitForPausedJobs(ctx context.Context) error {
@@ -77,7 +102,7 @@ func (s operatorService) resumeJobs(ctx context.Context, id string, isCompleted 
 		if !isCurrentRun(migration, id) {
 			return errMigrationReplaced
 		}
-		migration.Id = ""
+		migration.Id, migration.Cells = "", nil
 		if isCompleted {
 			migration.CompletedId = id
 		}
@@ -92,7 +117,10 @@ func (s operatorService) EndMigration(ctx context.Context, request *cellshiftv1.
 	if !isCurrentRun(migration, id) {
 		return nil, errMigrationReplaced
 	}
-	_, err := s.fleet.SetMigration(ctx, "")
+	readyCells, err := s.fleet.SetMigration(ctx, "")
+	if err == nil && request.GetId() != "" {
+		err = checkMigratedCells(migration, readyCells)
+	}
 	if err != nil && (request.GetId() != "" || !errors.Is(err, fleet.ErrUnreachable)) {
 		return nil, err
 	}

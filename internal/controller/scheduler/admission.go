@@ -33,7 +33,7 @@ func (s *Scheduler) startAdmission(ctx context.Context, tenant authority.Tenant,
 			return
 		}
 		isolatedCell, failure := s.prepareCells(ctx, tenant)
-		if errors.Is(failure, fleet.ErrUnreachable) || errors.Is(failure, authority.ErrUnavailable) || ctx.Err() != nil {
+		if errors.Is(failure, fleet.ErrUnreachable) || errors.Is(failure, errMigrating) || errors.Is(failure, authority.ErrUnavailable) || ctx.Err() != nil {
 			authority.Sleep(ctx, 2*passInterval)
 			return
 		}
@@ -53,6 +53,11 @@ func (s *Scheduler) startAdmission(ctx context.Context, tenant authority.Tenant,
 // prepareCells returns the name of the cell that it has created for the tenant, if it needs one.
 func (s *Scheduler) prepareCells(ctx context.Context, tenant authority.Tenant) (isolatedCell string, err error) {
 	target, policy := tenant.GetJob().GetTarget(), tenant.GetMove().GetOptions().GetOnCollision()
+	// After an interrupted admission, a migration that has not listed its cells is waiting for this one.
+	isResumed := tenant.GetJob().GetIsIsolating() && len(s.store.Migration.Get().GetCells()) == 0
+	if policy == cellshiftv1.CollisionPolicy_COLLISION_POLICY_ISOLATE && s.IsMigrating() && !isResumed {
+		return "", errMigrating
+	}
 	if err := s.checkCells(ctx, tenant, target); err != nil || policy != cellshiftv1.CollisionPolicy_COLLISION_POLICY_ISOLATE {
 		return "", err
 	}
@@ -68,6 +73,11 @@ func (s *Scheduler) prepareCells(ctx context.Context, tenant authority.Tenant) (
 	}
 	if s.store.GetTenant(tenant.Key).GetJob().GetId() != tenant.GetJob().GetId() {
 		return "", nil // The move was aborted during the plan.
+	}
+	if !isResumed {
+		if err := s.beginIsolation(ctx, tenant); err != nil {
+			return "", err
+		}
 	}
 	isolatedCell, err = s.fleet.AddIsolatedCell(ctx, tenant.GetCell(), target, tenant.Key)
 	if err != nil {

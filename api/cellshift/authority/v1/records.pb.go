@@ -702,8 +702,10 @@ type Job struct {
 	CacheWarming        *v1.CacheWarming        `protobuf:"bytes,50,opt,name=cache_warming,json=cacheWarming,proto3" json:"cache_warming,omitempty"`
 	// Plan.target_peak_wal_bytes, if the move has checked the target's capacity.
 	TargetPeakWalBytes int64 `protobuf:"varint,71,opt,name=target_peak_wal_bytes,json=targetPeakWalBytes,proto3" json:"target_peak_wal_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The admission has begun to create an isolated cell. While needs_admission is set too, no migration begins.
+	IsIsolating   bool `protobuf:"varint,72,opt,name=is_isolating,json=isIsolating,proto3" json:"is_isolating,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -860,6 +862,13 @@ func (x *Job) GetTargetPeakWalBytes() int64 {
 		return x.TargetPeakWalBytes
 	}
 	return 0
+}
+
+func (x *Job) GetIsIsolating() bool {
+	if x != nil {
+		return x.IsIsolating
+	}
+	return false
 }
 
 type Cutover struct {
@@ -1095,7 +1104,9 @@ type Migration struct {
 	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	StartTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	// The ID of the last run that has itself ended its migration, which makes a repeated EndMigration succeed.
-	CompletedId   string `protobuf:"bytes,3,opt,name=completed_id,json=completedId,proto3" json:"completed_id,omitempty"`
+	CompletedId string `protobuf:"bytes,3,opt,name=completed_id,json=completedId,proto3" json:"completed_id,omitempty"`
+	// The cells that the run migrates. It is empty until they are listed, and if an earlier release has begun the run.
+	Cells         []string `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1160,13 @@ func (x *Migration) GetCompletedId() string {
 		return x.CompletedId
 	}
 	return ""
+}
+
+func (x *Migration) GetCells() []string {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
 }
 
 // Mover is rewritten by heartbeats. Controllers expire it when it stops changing.
@@ -2216,7 +2234,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xc4\x05\n" +
+	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xe7\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.cellshift.authority.v1.JobKindR\x04kind\x12\x16\n" +
@@ -2241,7 +2259,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"loginCheck\x12U\n" +
 	"\x15long_transaction_hold\x18\x1e \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\x12?\n" +
 	"\rcache_warming\x182 \x01(\v2\x1a.cellshift.v1.CacheWarmingR\fcacheWarming\x121\n" +
-	"\x15target_peak_wal_bytes\x18G \x01(\x03R\x12targetPeakWalBytes\"\xeb\x01\n" +
+	"\x15target_peak_wal_bytes\x18G \x01(\x03R\x12targetPeakWalBytes\x12!\n" +
+	"\fis_isolating\x18H \x01(\bR\visIsolating\"\xeb\x01\n" +
 	"\aCutover\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x03R\aattempt\x12<\n" +
 	"\bdecision\x18\x02 \x01(\x0e2 .cellshift.authority.v1.DecisionR\bdecision\x12\x18\n" +
@@ -2258,12 +2277,13 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\brole_dsn\x18\x0f \x01(\tR\aroleDsn\x12%\n" +
 	"\x0ecapacity_bytes\x18\x1e \x01(\x03R\rcapacityBytes\"$\n" +
 	"\bDocument\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"y\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"\x8f\x01\n" +
 	"\tMigration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x129\n" +
 	"\n" +
 	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12!\n" +
-	"\fcompleted_id\x18\x03 \x01(\tR\vcompletedId\"\x93\x01\n" +
+	"\fcompleted_id\x18\x03 \x01(\tR\vcompletedId\x12\x14\n" +
+	"\x05cells\x18\x04 \x03(\tR\x05cells\"\x93\x01\n" +
 	"\x05Mover\x12/\n" +
 	"\x02id\x18\x01 \x01(\v2\x1f.cellshift.authority.v1.MoverIdR\x02id\x122\n" +
 	"\bprogress\x18\x02 \x03(\v2\x16.cellshift.v1.ProgressR\bprogress\x12%\n" +
