@@ -51,7 +51,7 @@ func deleteObsoleteRecords(ctx context.Context, conn *pgx.Conn, tenant domain.Te
 			tables = append(tables, "chunk", "target_ledger", "copy_audit_baseline", "detached_parent", "removed_edge", "imported_shared_row", "migrated_copy", "inherited_import")
 		}
 		if status.State == fence.StateActive {
-			tables = append(tables, "earlier_transaction")
+			tables = append(tables, "earlier_transaction", "checked_reference")
 		}
 		for _, table := range tables {
 			if _, err := transaction.Exec(ctx, "DELETE FROM cellshift."+table+" WHERE tenant = $1", tenant); err != nil {

@@ -56,7 +56,7 @@ type Checker struct {
 	ChunkBytes int64
 	// IsSampled limits CheckTenant to sampledRowCount rows of each table, so it can miss a violation.
 	IsSampled bool
-	// IsRevert permits the target's residents to reference the old copy: the revert is what repairs those references.
+	// IsRevert permits the target's residents to reference the old copy through a reference that was declared after the flip: the revert is what repairs those.
 	IsRevert bool
 
 	// isEqual has the tables that had the same rows on both cells, and equalTables their comparisons.
@@ -92,11 +92,16 @@ func (checker *Checker) Prepare(ctx context.Context, sizes map[tenancy.TableName
 	if err := checker.prepareSource(ctx); err != nil {
 		return err
 	}
-	if !checker.IsRevert {
-		checker.target = &cellScan{Referrers: Referrers{Tenant: checker.Tenant, Cell: checker.Target, Event: EventActivation}, limiter: checker.Limiter, chunkBytes: checker.ChunkBytes}
-		if err := checker.target.planSearches(ctx, sizes); err != nil {
+	residents := Referrers{Tenant: checker.Tenant, Cell: checker.Target, Event: EventActivation}
+	if checker.IsRevert {
+		var err error
+		if residents.selection, err = checker.readSearchedReferences(ctx); err != nil {
 			return err
 		}
+	}
+	checker.target = &cellScan{Referrers: residents, limiter: checker.Limiter, chunkBytes: checker.ChunkBytes}
+	if err := checker.target.planSearches(ctx, sizes); err != nil {
+		return err
 	}
 	return checker.source.planSearches(ctx, sizes)
 }

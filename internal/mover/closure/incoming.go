@@ -21,6 +21,9 @@ type Referrers struct {
 	Tenant domain.TenantKey
 	Cell   Cell
 	Event  Event
+
+	// selection, if not nil, restricts the searches to the references with these results of describeReference.
+	selection map[string]bool
 }
 
 // Event is what is about to happen to the tenant's rows on a cell.
@@ -43,7 +46,8 @@ func (referrers Referrers) ListReferences(parent *tenancy.Table) []*tenancy.Refe
 
 func (referrers Referrers) isExempt(reference *tenancy.Reference) bool {
 	return reference.AllowsDangling || reference.PassesOwnerToChild() || referrers.Event == EventAbort && !reference.IsValidated() ||
-		referrers.Event == EventActivation && (reference.IsValidated() || reference.Link != nil)
+		referrers.Event == EventActivation && (reference.IsValidated() || reference.Link != nil) ||
+		referrers.selection != nil && !referrers.selection[describeReference(reference)]
 }
 
 // CheckTenant reads all of the tenant's rows that can have such a referrer.

@@ -87,7 +87,10 @@ func (run *run) prepareClosure(ctx context.Context) error {
 			run.closure.validUntil = time.Now().Add(closureValidity)
 		}
 	}
-	return run.planChecks(ctx)
+	if err := run.planChecks(ctx); err != nil {
+		return err
+	}
+	return run.closure.checker.Load().RecordSearchedReferences(ctx, run.Lease)
 }
 
 // planChecks replaces the checker, and repeats the checks that have failed or that depend on rows which do not move.
