@@ -65,8 +65,12 @@ func (r *run) checkUnsupported(ctx context.Context) (problems []*problem, err er
 		if err != nil {
 			return err
 		}
+		indexProblems, err := r.findSettingDependentIndexes(ctx, current.source)
+		if err != nil {
+			return err
+		}
 		targetProblems, err := findUnsupported(ctx, current.target, r.TargetName, r.TargetSchema, false)
-		problems = slices.Concat(sourceProblems, targetProblems)
+		problems = slices.Concat(sourceProblems, indexProblems, targetProblems)
 		return err
 	})
 	return problems, err
