@@ -98,6 +98,9 @@ func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ 
 	}
 	if err != nil {
 		_ = result.finish() // The round has failed anyway.
+		if transfer.IsBlockedByOtherMove(err) && !isFinal && len(copiedTables) == len(loop.applier.Catalog.Owned) {
+			err = cmp.Or(loop.applier.DeleteChildlessParentKeys(ctx), err)
+		}
 		return nil, fmt.Errorf("apply changes: %w", err)
 	}
 	if violation := loop.closure.roundViolation; violation != nil {

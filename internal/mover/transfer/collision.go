@@ -10,15 +10,13 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // errOutdatedCopy is a collision that ends when another move has applied its changes.
 var errOutdatedCopy = errors.New("transient collision")
 
 // ErrClaimedKey is a collision with a parent key of another move from the same source. That move releases
-// the key of a deleted parent only after a restart, so the error need not end.
+// the key of a deleted parent only once its copy is complete and no row names the key, so the error need not end.
 var ErrClaimedKey = errors.New("collision with a parent key of another move")
 
 // collisionError is an ErrUnmovable that is caused by a row of the target.
@@ -54,34 +52,8 @@ func (applier *Applier) classifyCollision(ctx context.Context, err error) error 
 		return err
 	}
 	if collision.isParentKey {
-		return fmt.Errorf("%w: a row of %s has passed to this tenant from tenant %q, whose move still holds its key; pause and resume that move, or repeat this one afterwards", ErrClaimedKey, collision.tableName, owner)
+		return fmt.Errorf("%w: a row of %s has passed to this tenant from tenant %q, whose move still holds its key; repeat this move when that one has caught up", ErrClaimedKey, collision.tableName, owner)
 	}
 	return &BlockedError{Cause: fmt.Errorf("%w: a row or a unique value has passed to this tenant from tenant %q, whose copy on the target is outdated in %s: "+
 		"that tenant's replication must catch up; resume its move if it is paused, or abort or purge it", errOutdatedCopy, owner, collision.tableName)}
-}
-
-// deleteDepartedRows applies those keys of transfers that the tenant no longer has. If two moving tenants have
-// exchanged rows, each round collides with the other's copy, and would otherwise never commit its own deletions.
-func (applier *Applier) deleteDepartedRows(ctx context.Context, snapshot pg.SnapshotID, markerSQL string, transfers [][]item) error {
-	for _, whole := range slices.Concat(transfers...) {
-		for _, part := range whole.divideNullableKeys() {
-			var owned []changelog.Key
-			err := applier.Source.Use(ctx, func(source *pgx.Conn) (err error) {
-				owned, err = part.table.listOwnedKeys(ctx, source, snapshot, part.keys)
-				return err
-			})
-			slices.Sort(owned)
-			part.keys = slices.DeleteFunc(slices.Clone(part.keys), func(key changelog.Key) bool {
-				_, isOwned := slices.BinarySearch(owned, key)
-				return isOwned
-			})
-			if err == nil && len(part.keys) > 0 {
-				err = applier.runResolvingConflicts(ctx, transfer{snapshot: snapshot, items: []item{part}, markerSQL: markerSQL})
-			}
-			if err != nil {
-				return fmt.Errorf("delete the rows of %s that have left the tenant: %w", part.table.GetName(), err)
-			}
-		}
-	}
-	return nil
 }

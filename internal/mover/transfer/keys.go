@@ -3,7 +3,6 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -58,8 +57,8 @@ func (applier *Applier) StartReplacement(ctx context.Context, snapshot pg.Snapsh
 		if len(transfers) > 0 {
 			replacement.err = applier.runKeyTransfers(ctx, applier.replaceSnapshotForTest(ctx, snapshot), markerSQL, transfers, replacement.commits)
 		}
-		if errors.Is(replacement.err, errOutdatedCopy) {
-			replacement.err = cmp.Or(applier.deleteDepartedRows(ctx, snapshot, markerSQL, transfers), replacement.err)
+		if IsBlockedByOtherMove(replacement.err) {
+			replacement.err = cmp.Or(applier.releaseOutdatedValues(ctx, snapshot, markerSQL, transfers), replacement.err)
 		}
 	}()
 	return replacement
