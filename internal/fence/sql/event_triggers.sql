@@ -10,6 +10,11 @@ DECLARE
 BEGIN
     IF current_setting('cellshift.is_installing', true) = 'on' THEN
         RETURN;
+    ELSIF TG_EVENT = 'ddl_command_start' THEN
+        IF to_regclass('cellshift.view_refresh') IS NOT NULL THEN
+            LOCK TABLE ONLY cellshift.view_refresh IN ROW EXCLUSIVE MODE;
+        END IF;
+        RETURN;
     ELSIF TG_EVENT = 'sql_drop' THEN
         relations := ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects()
             WHERE object_type IN ('table', 'table column') AND NOT is_temporary AND schema_name NOT IN ('cellshift', 'cellshift_admin')
@@ -57,6 +62,7 @@ CREATE OR REPLACE FUNCTION @schema@.replace_event_triggers() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     DROP EVENT TRIGGER IF EXISTS cellshift_ddl_command_end;
+    DROP EVENT TRIGGER IF EXISTS cellshift_view_refresh;
     DROP EVENT TRIGGER IF EXISTS cellshift_sql_drop;
     DROP EVENT TRIGGER IF EXISTS cellshift_table_rewrite;
     CREATE EVENT TRIGGER cellshift_ddl_command_end ON ddl_command_end
@@ -64,6 +70,7 @@ BEGIN
         EXECUTE FUNCTION @schema@.handle_ddl();
     CREATE EVENT TRIGGER cellshift_sql_drop ON sql_drop EXECUTE FUNCTION @schema@.handle_ddl();
     CREATE EVENT TRIGGER cellshift_table_rewrite ON table_rewrite EXECUTE FUNCTION @schema@.handle_ddl();
+    CREATE EVENT TRIGGER cellshift_view_refresh ON ddl_command_start WHEN TAG IN ('REFRESH MATERIALIZED VIEW') EXECUTE FUNCTION @schema@.handle_ddl();
     ALTER EVENT TRIGGER cellshift_table_rewrite ENABLE ALWAYS;
     ALTER EVENT TRIGGER cellshift_ddl_command_end ENABLE ALWAYS;
     ALTER EVENT TRIGGER cellshift_sql_drop ENABLE ALWAYS;

@@ -20,13 +20,16 @@ const (
 	refreshHoldTimeout      = 30 * time.Second
 	refreshHoldPollInterval = 20 * time.Millisecond
 	// The lock timeout is below the default deadlock_timeout, so that a deadlock ends the hold's request and not a refresh.
-	beginRefreshHoldSQL = "SET LOCAL lock_timeout = '500ms'; SET LOCAL idle_in_transaction_session_timeout = '2s'"
-	// isBlockingReadersSQL is true if a request that queues readers behind it waits for one of this session's views.
-	isBlockingReadersSQL = `SELECT EXISTS (SELECT FROM pg_locks AS waiter JOIN pg_locks AS held USING (database, relation)
-		WHERE held.pid = pg_backend_pid() AND held.mode = 'RowShareLock' AND NOT waiter.granted AND waiter.mode = 'AccessExclusiveLock')`
+	beginRefreshHoldSQL = "SET LOCAL lock_timeout = '500ms'; SET LOCAL idle_in_transaction_session_timeout = '2s'; LOCK TABLE cellshift.view_refresh IN SHARE MODE"
+	// isBlockingReadersSQL is true if a request that queues readers behind it waits for one of this session's views,
+	// or if a delayed refresh is in a transaction that already excludes a relation's readers.
+	isBlockingReadersSQL = `WITH locks AS MATERIALIZED (TABLE pg_locks) SELECT EXISTS (SELECT FROM locks AS waiter JOIN locks AS held USING (database, relation)
+		WHERE held.pid = pg_backend_pid() AND held.mode = 'RowShareLock' AND NOT waiter.granted AND waiter.mode = 'AccessExclusiveLock')
+		OR EXISTS (SELECT FROM locks AS waiter JOIN locks AS held USING (pid, database) JOIN pg_class ON pg_class.oid = held.relation AND relpersistence <> 't'
+			WHERE waiter.relation = 'cellshift.view_refresh'::regclass AND NOT waiter.granted AND held.mode = 'AccessExclusiveLock')`
 )
 
-// refreshHold delays the source's concurrent refreshes of materialized views, so that the target's can catch up with them. It delays no reader.
+// refreshHold delays the source's refreshes of materialized views, so that the target's can catch up with them. It delays no reader.
 type refreshHold struct {
 	// requests has capacity 1, and takes the names of the views.
 	requests           chan []string
