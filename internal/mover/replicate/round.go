@@ -290,11 +290,12 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
+	// A blocked round releases the keys of departed parents, so its repetition does not list their descendants.
+	if err = group.Wait(); err != nil && !transfer.IsBlockedByOtherMove(err) {
 		return keyCount, copied, err
 	}
 	maps.Copy(checked, copied)
-	return keyCount, copied, run.checkChangedReferences(ctx, snapshot, checked, result.priority)
+	return keyCount, copied, cmp.Or(run.checkChangedReferences(ctx, snapshot, checked, result.priority), err)
 }
 
 type keysByTable = map[*transfer.Table][]changelog.Key
