@@ -23,6 +23,10 @@ type boundaryTemplates struct {
 	NeedsOwner string `json:"needs_owner,omitempty"`
 	// HasUndeclaredType is the result of Table.GetUndeclaredTypePredicate.
 	HasUndeclaredType string `json:"has_undeclared_type,omitempty"`
+	// HasNullOwner is the result of Table.GetNullOwnerPredicate.
+	HasNullOwner string `json:"has_null_owner,omitempty"`
+	// NullOwnerKey is the row's key in cellshift.row_creator if HasNullOwner holds, and otherwise NULL.
+	NullOwnerKey string `json:"null_owner_key,omitempty"`
 }
 
 // crossingReference is a result of ListCrossingReferences. sql/boundary.sql joins them into the template referenced_owners.
@@ -61,6 +65,9 @@ func (definition *tableDefinition) addBoundary(table *tenancy.Table) {
 	if table.Kind == tenancy.KindOwned {
 		templates.DisplacedOwners = compile(table.GetDisplacedOwnersTemplate())
 		templates.NeedsOwner, templates.HasUndeclaredType = compile(table.GetNeedsOwnerPredicate(rowAlias)), compile(table.GetUndeclaredTypePredicate(rowAlias))
+	}
+	if hasNullOwner := table.GetNullOwnerPredicate(rowAlias); hasNullOwner != "" {
+		templates.HasNullOwner, templates.NullOwnerKey = compile(hasNullOwner), compile("(CASE WHEN "+hasNullOwner+" THEN "+table.GetAssignmentKey(rowAlias)+" END)")
 	}
 	definition.addColumns(slices.Concat(columns, table.ListExemptionColumns())...)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
 
 const (
@@ -47,11 +48,12 @@ func TestWritesAtTheBoundaryAreRecorded(t *testing.T) {
 			f.requireBoundaryWrites("INSERT INTO fork VALUES (2, 2, 100)", "1 referrer {2}")
 			f.requireBoundaryWrites("UPDATE fork SET note_id = 100 WHERE id = 1", "1 referrer {1}")
 			f.requireBoundaryWrites("INSERT INTO export_job VALUES (1, 100), (2, 200)", "1 referrer {1}")
-			f.requireBoundaryWrites("UPDATE fork SET n = 1; INSERT INTO fork VALUES (3, 1, 100), (4, 2, 200), (5, NULL, NULL); DELETE FROM fork WHERE id = 2", "")
+			f.requireBoundaryWrites("UPDATE fork SET n = 1; INSERT INTO fork VALUES (3, 1, 100), (4, 2, 200); DELETE FROM fork WHERE id = 2", "")
+			f.requireBoundaryWrites("INSERT INTO fork VALUES (5, NULL, NULL)", "1 other_change {5}")
 
 			f.requireBoundaryWrites(checkTenant1+"INSERT INTO fork VALUES (6, NULL, NULL)", "1 unowned {6}")
 			f.requireBoundaryWrites(checkTenant1+"UPDATE fork SET org_id = NULL WHERE id = 3", "1 unowned {3}")
-			f.requireBoundaryWrites("INSERT INTO upload VALUES (1, 'Fork', 1), (2, 'Note', 100), (3, 'Visitor', 1), (4, NULL, NULL)", "1 unowned {1}")
+			f.requireBoundaryWrites("INSERT INTO upload VALUES (1, 'Fork', 1), (2, 'Note', 100), (3, 'Visitor', 1), (4, NULL, NULL)", "1 other_change {4}; 1 unowned {1}")
 			f.requireBoundaryWrites(checkTenant1+"INSERT INTO upload VALUES (5, 'Visitor', 1), (6, 'Note', 999)", "")
 			f.requireBoundaryWrites(checkTenant2+"INSERT INTO fork VALUES (7, NULL, NULL); INSERT INTO upload VALUES (7, 'Fork', 1)", "")
 
@@ -129,4 +131,22 @@ func TestRowMayNameAParentThatItsTransactionHasDeleted(t *testing.T) {
 	f.moveAway()
 	f.execute(f.app, "WITH deleted AS (DELETE FROM note WHERE id > 1001 RETURNING id) INSERT INTO history SELECT id FROM deleted")
 	f.requireRefused(fence.StateForeign, "INSERT INTO history VALUES (1002)", "DELETE FROM note WHERE id = 1000; INSERT INTO history VALUES (1000), (999)")
+}
+
+func TestCreatorOfARowIsRecordedWhileItsOwnerIsNull(t *testing.T) {
+	t.Parallel()
+	for _, hasEventTriggers := range []bool{true, false} {
+		database := newUnprivilegedDatabase(t)
+		if hasEventTriggers {
+			database = pgtest.NewDatabase(t)
+		}
+		f := newFixtureIn(t, database, boundaryTables, boundaryRules)
+		const recordsSQL = "SELECT string_agg(concat_ws(' ', tenant, key), '; ' ORDER BY key) FROM cellshift.row_creator"
+		f.execute(f.app, checkTenant2+"INSERT INTO fork (id, org_id) VALUES (2, NULL), (3, NULL), (4, NULL), (5, 2); UPDATE fork SET org_id = NULL WHERE id = 1")
+		f.execute(f.app, "INSERT INTO fork VALUES (6)")
+		require.Equal(t, "2 {1}; 2 {2}; 2 {3}; 2 {4}", f.queryText(f.admin, recordsSQL))
+		f.execute(f.app, `ALTER TABLE fork RENAME org_id TO firm_id;
+			UPDATE fork SET n = 1; UPDATE fork SET firm_id = 2 WHERE id = 2; DELETE FROM fork WHERE id = 3; UPDATE fork SET id = 7 WHERE id = 4`)
+		require.Equal(t, "2 {1}; 2 {7}", f.queryText(f.admin, recordsSQL))
+	}
 }

@@ -36,6 +36,17 @@ func (table *Table) GetNeedsOwnerPredicate(alias string) string {
 	return negateConditions(table.listExemptions(), alias)
 }
 
+// GetNullOwnerPredicate is true if every column of the table's rule is NULL, which an index on one of them can serve.
+// It is "" if the table can have no such row that needs an owner.
+func (table *Table) GetNullOwnerPredicate(alias string) string {
+	if table.Kind != KindOwned || table.IsOwnedByAssignment() || len(table.alternatives) == 0 ||
+		slices.ContainsFunc(table.alternatives, func(rule *alternative) bool { return rule.column.NotNull }) ||
+		slices.ContainsFunc(table.listExemptions(), func(exemption conditions) bool { return len(exemption) == 0 }) {
+		return ""
+	}
+	return joinAnd(slices.Compact(sliceutil.Map(table.alternatives, func(rule *alternative) string { return rule.column.Qualify(alias) + " IS NULL" }))...)
+}
+
 func negateConditions(alternatives []conditions, alias string) string {
 	if len(alternatives) == 0 {
 		return "true"

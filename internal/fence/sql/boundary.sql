@@ -4,7 +4,8 @@
 --   referrer       Another owner's row has a new reference to a row of the tenant.
 --   unowned        The tenant's session has written a row for which the table's rule yields no tenant.
 --   own_change     The tenant's session has written a row of a reference table.
---   other_change   Another session has, on the source or the target. This takes no lock: a write that misses the freeze is equivalent to one after the cutover.
+--   other_change   Another session has, on the source or the target, or a session without a tenant has written a row without an owner.
+--                  This takes no lock: a write that misses the freeze is equivalent to one after the cutover.
 
 -- The tenant for which the transaction has passed the read guard, or NULL.
 CREATE OR REPLACE FUNCTION cellshift.get_checked_tenant() RETURNS text
@@ -22,7 +23,7 @@ BEGIN
     END IF;
 END $$;
 
--- A row of a polymorphic type without a rule can be any tenant's, unless its session has named one.
+-- A row without an owner can be any tenant's, unless its session has named one.
 CREATE OR REPLACE FUNCTION cellshift.guard_unowned_row(root oid, row_key text[], has_undeclared_type boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
@@ -30,6 +31,9 @@ BEGIN
         PERFORM cellshift.record_boundary_write(cellshift.get_checked_tenant(), 'unowned', root, row_key);
     ELSIF has_undeclared_type THEN
         PERFORM cellshift.record_boundary_write(tenant_key, 'unowned', root, row_key) FROM unnest(cellshift.list_exporting_tenants()) AS tenant_key;
+    ELSE
+        INSERT INTO cellshift.boundary_write (tenant, cause, relation, key)
+        SELECT tenant_key, 'other_change', root, row_key FROM unnest(cellshift.list_exporting_tenants()) AS tenant_key;
     END IF;
 END $$;
 

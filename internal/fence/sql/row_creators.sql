@@ -1,5 +1,6 @@
 -- A tenant can insert a shared row, and reference it only after a move. So the fence records the creator
 -- of every shared and immutable row, also while no tenant moves, and a move takes those rows along.
+-- It does the same for a row whose owner columns are NULL, which blocks the moves of its creator, and no other tenant's.
 
 -- Records a creator. A freeze waits for the transaction, whose row is then either copied or refused. Returns true if the tenant is exporting.
 CREATE OR REPLACE FUNCTION cellshift.add_creator(root oid, row_key text[], tenant_key text) RETURNS boolean
@@ -85,21 +86,45 @@ BEGIN
     END IF;
 END $$;
 
--- The WHEN clause of a shared table's trigger function that maintains row_creator. Both results are NULL for another table.
+-- old_key and new_key are NULL for an image that is absent or has an owner. guard_unowned_row locks a moving tenant.
+CREATE OR REPLACE FUNCTION cellshift.record_null_owner(root oid, old_key text[], new_key text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF old_key IS NOT NULL THEN
+        FOUND := cellshift.change_creator_key(root, old_key, new_key) IS NULL;
+    ELSIF current_setting('cellshift.checked_tenant', true) <> '' THEN
+        INSERT INTO cellshift.row_creator (relation, key, tenant) VALUES (root, new_key, current_setting('cellshift.checked_tenant'));
+    END IF;
+END $$;
+
+-- The statements that set old_key and new_key to the values of the template template_name.
+CREATE OR REPLACE FUNCTION cellshift.render_creator_keys(bound jsonb, template_name text) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    statements constant text := $sql$IF TG_OP <> 'INSERT' THEN old_key := %s; END IF;
+    IF TG_OP <> 'DELETE' THEN new_key := %s; END IF;$sql$;
+    evaluation constant text := 'cellshift.evaluate_template(cellshift.bind_definition(root), %L, %s, NULL::text[])';
+BEGIN
+    RETURN cellshift.render_handler(format(statements, cellshift.render_template(bound, template_name, 'OLD'), cellshift.render_template(bound, template_name, 'NEW')),
+        -- A migration can have dropped the key. The write must not fail for that.
+        cellshift.render_handler(format(statements, format(evaluation, template_name, 'OLD'), format(evaluation, template_name, 'NEW')), 'RETURN;'));
+END $$;
+
+-- The WHEN clause of a trigger function that maintains row_creator. Both results are NULL unless the table is shared or its owner columns can be NULL.
 CREATE OR REPLACE FUNCTION cellshift.create_creator_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF NOT bound ? 'creator_key' THEN
-        RETURN;
-    END IF;
-    function_name := cellshift.create_guard_function('record_creator', bound, salt, 'old_key text[]; new_key text[];', cellshift.render_handler(
-        cellshift.render_statements(bound, $sql$IF TG_OP <> 'INSERT' THEN old_key := @OLD.creator_key@; END IF;
-    IF TG_OP <> 'DELETE' THEN new_key := @NEW.creator_key@; END IF;$sql$),
-        -- A migration can have dropped the key. The write must not fail for that.
-        cellshift.render_handler($sql$IF TG_OP <> 'INSERT' THEN old_key := cellshift.evaluate_template(cellshift.bind_definition(root), 'creator_key', OLD, NULL::text[]); END IF;
-    IF TG_OP <> 'DELETE' THEN new_key := cellshift.evaluate_template(cellshift.bind_definition(root), 'creator_key', NEW, NULL::text[]); END IF;$sql$, 'RETURN;'))
-        || format($sql$    IF TG_OP = 'INSERT' AND new_key IS NOT NULL THEN FOUND := cellshift.record_creation(root, new_key, %s) IS NULL;
+    IF bound ? 'creator_key' THEN
+        function_name := cellshift.create_guard_function('record_creator', bound, salt, 'old_key text[]; new_key text[];', cellshift.render_creator_keys(bound, 'creator_key')
+            || format($sql$    IF TG_OP = 'INSERT' AND new_key IS NOT NULL THEN FOUND := cellshift.record_creation(root, new_key, %s) IS NULL;
     ELSIF old_key IS DISTINCT FROM new_key THEN FOUND := cellshift.change_creator_key(root, old_key, new_key) IS NULL; END IF;$sql$, (bound ? 'assignment_key')::text));
-    branch := cellshift.render_guard_call($sql$TG_OP OPERATOR(pg_catalog.<>) 'INSERT' OR cellshift.has_assignments()
+        branch := cellshift.render_guard_call($sql$TG_OP OPERATOR(pg_catalog.<>) 'INSERT' OR cellshift.has_assignments()
             OR pg_catalog.current_setting('cellshift.checked_tenant', true) OPERATOR(pg_catalog.<>) ''$sql$, function_name, root);
+    ELSIF bound ? 'null_owner_key' THEN
+        function_name := cellshift.create_guard_function('guard_null_owner', bound, salt, 'old_key text[]; new_key text[];', cellshift.render_creator_keys(bound, 'null_owner_key')
+            || '    IF old_key IS DISTINCT FROM new_key THEN FOUND := cellshift.record_null_owner(root, old_key, new_key) IS NULL; END IF;');
+        -- Without the event triggers, the trigger function can outlive the names of the columns.
+        branch := cellshift.render_guard_call(CASE WHEN cellshift.has_event_triggers()
+            THEN cellshift.render_statements(bound, '@NEW.has_null_owner@ AND NEW.ctid IS NOT NULL OR OLD.ctid IS NOT NULL AND @OLD.has_null_owner@') ELSE 'true' END, function_name, root);
+    END IF;
 END $$;

@@ -66,6 +66,8 @@ func (checker *Checker) CheckBoundaryWrites(ctx context.Context, schema *tenancy
 			found, err = checker.checkOwnChanges(ctx, rows)
 		case rows.cause == fence.CauseOtherChange && rows.table.Kind == tenancy.KindReference:
 			err = checker.checkOtherChanges(ctx, rows, findings)
+		case rows.cause == fence.CauseOtherChange && rows.table.GetNullOwnerPredicate(alias) != "":
+			found, err = checker.checkNullOwners(ctx, rows.table, rows.getFromSQL(rows.table))
 		}
 		if err != nil {
 			return nil, err
@@ -103,25 +105,35 @@ func (checker *Checker) checkUnownedRows(ctx context.Context, rows writtenRows) 
 	return []Violation{{
 		Description: fmt.Sprintf("table %s: the tenant has written rows to which no rule gives a tenant, so they would stay on cell %s, such as %s",
 			table.Name, checker.Source.Name, strings.Join(samples, ", ")),
-		Remedy: "give the rows an owner, extend the table's rule, or delete them; or if such rows may stay, add under references: `" + table.FormatUnownedEntry() + "`",
+		Remedy: describeUnownedRemedy(table),
 	}}, nil
+}
+
+func describeUnownedRemedy(table *tenancy.Table) string {
+	return "give the rows an owner, extend the table's rule, or delete them; or if such rows may stay, add under references: `" + table.FormatUnownedEntry() + "`"
+}
+
+// listComparedColumns returns the columns of table that no entry with `compare` omits.
+func listComparedColumns(table *tenancy.Table) []tenancy.Column {
+	return slices.DeleteFunc(slices.Clone(table.Columns), func(column tenancy.Column) bool {
+		return slices.ContainsFunc(table.ReferencedBy, func(reference *tenancy.Reference) bool { return !slices.Contains(reference.ComparedColumns, column) })
+	})
+}
+
+func formatSampleKeys(table *tenancy.Table, keys []changelog.Key) string {
+	return strings.Join(sliceutil.Map(keys[:min(len(keys), maxSampleCount)], func(key changelog.Key) string {
+		return formatSample(table.Key, strings.Join(key.GetValues(), ", "), "")
+	}), ", ")
 }
 
 func (checker *Checker) checkOwnChanges(ctx context.Context, rows writtenRows) ([]Violation, error) {
 	table := rows.table
-	// A column that an entry with `compare` omits may differ.
-	columns := slices.DeleteFunc(slices.Clone(table.Columns), func(column tenancy.Column) bool {
-		return slices.ContainsFunc(table.ReferencedBy, func(reference *tenancy.Reference) bool { return !slices.Contains(reference.ComparedColumns, column) })
-	})
-	keys, err := checker.listDifferentKeys(ctx, rows, columns)
+	keys, err := checker.listDifferentKeys(ctx, rows, listComparedColumns(table))
 	if err != nil || len(keys) == 0 {
 		return nil, err
 	}
-	samples := sliceutil.Map(keys[:min(len(keys), maxSampleCount)], func(key changelog.Key) string {
-		return formatSample(table.Key, strings.Join(key.GetValues(), ", "), "")
-	})
 	return []Violation{{
-		Description: fmt.Sprintf("reference table %s: the tenant has written rows that differ on cell %s, such as %s", table.Name, checker.Target.Name, strings.Join(samples, ", ")),
+		Description: fmt.Sprintf("reference table %s: the tenant has written rows that differ on cell %s, such as %s", table.Name, checker.Target.Name, formatSampleKeys(table, keys)),
 		Remedy:      "make the rows equal on both cells; or if tenants write the table, mark it `global` or `shared`; or if its rows may differ, mark it `local`",
 	}}, nil
 }
@@ -161,6 +173,15 @@ func (checker *Checker) selectReferrers(reference *tenancy.Reference, referenced
 		})}
 }
 
+// selectHashesAndKey returns a SELECT clause with the hashes of columns, followed by each column of the table's key.
+func selectHashesAndKey(table *tenancy.Table, columns []tenancy.Column) string {
+	outputs := []string{getHashesSQL(columns, table)}
+	for keyIndex := range table.Key {
+		outputs = append(outputs, fmt.Sprintf("(%s)[%d]", transfer.Side{Table: table}.GetKeySQL(table.Key), keyIndex+1))
+	}
+	return "SELECT " + strings.Join(outputs, ", ") + " "
+}
+
 // listDifferentKeys returns the keys of rows that only one cell has, or that have other values of columns on the target.
 func (checker *Checker) listDifferentKeys(ctx context.Context, rows writtenRows, columns []tenancy.Column) ([]changelog.Key, error) {
 	type rowVersion struct {
@@ -173,11 +194,7 @@ func (checker *Checker) listDifferentKeys(ctx context.Context, rows writtenRows,
 		if table == nil {
 			return rows.keys, nil
 		}
-		outputs := []string{getHashesSQL(columns, table)}
-		for keyIndex := range table.Key {
-			outputs = append(outputs, fmt.Sprintf("(%s)[%d]", transfer.Side{Table: table}.GetKeySQL(table.Key), keyIndex+1))
-		}
-		results, err := cell.runScript(ctx, "", []string{"SELECT " + strings.Join(outputs, ", ") + " " + rows.getFromSQL(table)})
+		results, err := cell.runScript(ctx, "", []string{selectHashesAndKey(table, columns) + rows.getFromSQL(table)})
 		if err != nil {
 			return nil, err
 		}

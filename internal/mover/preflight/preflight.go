@@ -114,7 +114,7 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		if request.Thorough {
 			rowChecks = append(rowChecks, (*run).checkIndexes)
 		}
-		rowProblems, rowErr = current.runRowStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample, (*run).checkIsolation})
+		rowProblems, rowErr = current.runRowStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample, (*run).checkIsolation, (*run).checkNullOwners})
 	}
 	err = cmp.Or(fenceCheck.Wait(), err)
 	if err == nil && len(fenceProblems) > 0 {

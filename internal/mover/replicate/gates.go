@@ -48,6 +48,7 @@ var cutoverGates = []gate{
 	(*run).checkGlobalTables,
 	(*run).checkPolymorphicTypes,
 	(*run).checkBoundaryWrites,
+	(*run).checkNullOwners,
 	(*run).checkReferencedRows,
 }
 
