@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -54,21 +55,36 @@ func (applier *Applier) CopyCreatedRows(ctx context.Context, table *Table, creat
 	return nil
 }
 
-// insertCreatedRows omits each row whose unique value the target has under another key, since neither row can be changed.
-// It stays on the source. If the tenant references it, SettleReferences reports the collision.
+// insertCreatedRows fails if the target has a row's unique value under another key, since neither row can be changed. A revert has no other
+// target, so it leaves such a row on the source. If the tenant references it, SettleReferences reports the collision.
 func (applier *Applier) insertCreatedRows(ctx context.Context, table *Table, keys []changelog.Key) error {
-	err := applier.insertSharedRows(ctx, table, table.Source.Key, keys)
-	if _, isCollision := errors.AsType[*collisionError](err); !isCollision {
+	const maxListedKeys = 100
+	colliding, err := applier.insertRowsWithoutCollision(ctx, table, keys)
+	if err != nil || len(colliding) == 0 {
 		return err
 	}
-	if len(keys) == 1 {
-		slog.Warn("an immutable row that the tenant has created is not copied, because the target has its unique value", "tenant", applier.Lease.Tenant, "table", table.GetName(), "key", keys[0].GetValues())
+	listed := sliceutil.Map(colliding[:min(len(colliding), maxListedKeys)], changelog.Key.GetValues)
+	if applier.IsRevert {
+		slog.Warn("immutable rows that the tenant has created are not copied, because the target has their unique values", "tenant", applier.Lease.Tenant, "table", table.GetName(), "keys", listed)
 		return nil
 	}
-	if err := applier.insertCreatedRows(ctx, table, keys[:len(keys)/2]); err != nil {
-		return err
+	return fmt.Errorf("%w: collision: the target has the unique values of %d rows under other keys, such as %v; choose another target, or, if the tenant does not need those rows, delete their keys from cellshift.row_creator on the source",
+		ErrUnmovable, len(colliding), listed)
+}
+
+func (applier *Applier) insertRowsWithoutCollision(ctx context.Context, table *Table, keys []changelog.Key) (colliding []changelog.Key, err error) {
+	err = applier.insertSharedRows(ctx, table, table.Source.Key, keys)
+	if _, isCollision := errors.AsType[*collisionError](err); !isCollision {
+		return nil, err
 	}
-	return applier.insertCreatedRows(ctx, table, keys[len(keys)/2:])
+	if len(keys) == 1 {
+		return keys, nil
+	}
+	if colliding, err = applier.insertRowsWithoutCollision(ctx, table, keys[:len(keys)/2]); err != nil {
+		return nil, err
+	}
+	others, err := applier.insertRowsWithoutCollision(ctx, table, keys[len(keys)/2:])
+	return slices.Concat(colliding, others), err
 }
 
 // requireEqualRows fails if the target has a row of its own, with other values, for one of the keys of created rows.
