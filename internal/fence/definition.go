@@ -33,6 +33,8 @@ type tableDefinition struct {
 	KeyColumnNames   []string `json:"key_column_names"`
 	// TypeOIDs has the types of Columns that are not built in. A migration can replace one and keep its name.
 	TypeOIDs []uint32 `json:"type_oids,omitempty"`
+	// EnumTypes has the base types of Columns that are enums. A migration can rename one, or one of its labels.
+	EnumTypes []tenancy.EnumType `json:"enum_types,omitempty"`
 	// LinkColumns are the columns that children reference.
 	LinkColumns  []string `json:"link_columns"`
 	LinkEnforced []bool   `json:"link_enforced"`
@@ -177,6 +179,9 @@ func (definition *tableDefinition) addColumns(columns ...tenancy.Column) {
 			definition.ColumnTypes = append(definition.ColumnTypes, column.Type)
 			if oid, isBuiltIn := column.GetTypeOID(); !isBuiltIn {
 				definition.TypeOIDs = append(definition.TypeOIDs, oid)
+			}
+			if enumType, isEnum := column.GetEnumType(); isEnum {
+				definition.EnumTypes = sliceutil.AppendDistinct(definition.EnumTypes, enumType)
 			}
 		}
 	}

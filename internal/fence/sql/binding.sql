@@ -88,13 +88,50 @@ LANGUAGE sql STABLE RETURN (
         ELSE coalesce(cellshift.render_template(bound, split_part(part, '.', 2), split_part(part, '.', 1)), 'NULL') END, '' ORDER BY part_index)
     FROM string_to_table(statements, '@') WITH ORDINALITY AS parts(part, part_index));
 
+-- The pairs of old and current SQL for the renamed labels, and then the renamed types, of the enums that the definitions of relations read.
+CREATE OR REPLACE FUNCTION cellshift.list_enum_renames(relations oid[]) RETURNS text[]
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(
+        WITH enum AS (
+            SELECT DISTINCT registered.name, coalesce((SELECT oid FROM pg_type WHERE oid = to_regtype(registered.name) AND typtype = 'e'), pg_type.oid) AS oid
+            FROM cellshift.fenced_table, jsonb_to_recordset(definition -> 'enum_types') AS registered(name text, oid oid)
+            JOIN pg_type ON pg_type.oid = registered.oid AND typtype = 'e' WHERE relation = ANY (relations)
+        )
+        SELECT ARRAY[old_sql, new_sql] FROM (
+            SELECT 1, quote_literal(label) || '::' || enum.name, quote_literal(enumlabel::text COLLATE "default") || '::' || enum.name
+            FROM enum JOIN pg_enum ON enumtypid = enum.oid JOIN cellshift.classified_label ON label_oid = pg_enum.oid AND relation = saved_oid
+            WHERE NOT EXISTS (SELECT FROM pg_enum WHERE enumtypid = enum.oid AND enumlabel = label::name)
+            UNION
+            SELECT 2, '::' || enum.name, format('::%s.%I', typnamespace::regnamespace, typname) COLLATE "default"
+            FROM enum JOIN pg_type USING (oid) WHERE oid IS DISTINCT FROM to_regtype(enum.name)
+        ) AS renames(step, old_sql, new_sql) ORDER BY step, old_sql);
+END $$;
+
+-- Applies a result of list_enum_renames to a format string.
+CREATE OR REPLACE FUNCTION cellshift.apply_enum_renames(INOUT template text, renames text[])
+LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    pair text[];
+BEGIN
+    IF renames = '{}' THEN
+        RETURN;
+    END IF;
+    FOREACH pair SLICE 1 IN ARRAY renames LOOP
+        template := regexp_replace(template COLLATE "C", regexp_replace(cellshift.escape_format(pair[1]) COLLATE "C", '[[:punct:]]', E'\\\\\\&', 'g') || '(?![[:alnum:]_$"])',
+            replace(cellshift.escape_format(pair[2]), E'\\', E'\\\\'), 'g');
+    END LOOP;
+END $$;
+
 -- The definition of fenced, with operands that are valid now. It also has each template's expression for
 -- the row called cellshift_image as a field, and the field is_rebound if a name or a type has changed.
 CREATE OR REPLACE FUNCTION cellshift.bind_record(fenced cellshift.fenced_table) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     bound jsonb := fenced.definition;
-    relations record := cellshift.bind_relations(bound -> 'operands', fenced.ancestors || fenced.relation || cellshift.get_array(bound, 'referenced')::oid[]);
+    read_tables oid[] := fenced.ancestors || fenced.relation || cellshift.get_array(bound, 'referenced')::oid[];
+    relations record := cellshift.bind_relations(bound -> 'operands', read_tables);
+    enum_renames text[] := cellshift.list_enum_renames(read_tables);
     bound_columns jsonb;
     changed_types text[];
     operand_values text[];
@@ -115,6 +152,9 @@ BEGIN
     END IF;
     IF bound ? 'crossing_references' THEN
         bound := jsonb_set(bound, '{templates, referenced_owners}', to_jsonb(cellshift.join_crossing_references(fenced, bound_columns)));
+    END IF;
+    IF enum_renames <> '{}' THEN
+        bound := jsonb_set(bound, '{templates}', (SELECT jsonb_object_agg(key, cellshift.apply_enum_renames(value, enum_renames)) FROM jsonb_each_text(bound -> 'templates')));
     END IF;
     operand_values := cellshift.render_operands(bound -> 'operands', 'cellshift_image', NULL);
     RETURN bound || (SELECT jsonb_object_agg(key, format(value, VARIADIC operand_values)) FROM jsonb_each_text(bound -> 'templates'));
@@ -137,7 +177,7 @@ BEGIN
         SELECT source, operands, pg_proc.oid, prosrc FROM cellshift.owner_function
         JOIN pg_proc ON proname = function_name AND pronamespace = 'cellshift'::regnamespace WHERE operands <> '[]' ORDER BY function_name
     LOOP
-        bound_source := format(generated.source, VARIADIC cellshift.render_operands(
+        bound_source := format(cellshift.apply_enum_renames(generated.source, cellshift.list_enum_renames(ARRAY(SELECT relation FROM cellshift.fenced_table))), VARIADIC cellshift.render_operands(
             (cellshift.bind_relations(generated.operands, ARRAY(SELECT relation FROM cellshift.fenced_table))).operands, NULL, NULL));
         IF bound_source <> generated.prosrc THEN
             -- Concurrent replacements of a function fail unless they are serialized.

@@ -13,6 +13,10 @@ WHEN cardinality_violation THEN
 END;
 $template$, statements, recovery);
 
+-- True if DDL that does not lock the table can invalidate the SQL of its rule.
+CREATE OR REPLACE FUNCTION cellshift.can_be_outdated(bound jsonb) RETURNS boolean
+LANGUAGE sql IMMUTABLE RETURN bound -> 'ancestors' <> '[]' OR bound ? 'enum_types';
+
 -- The body of a function with the parameters of guard_write. It runs after the write, when its xid exists. recovery, unless it is NULL,
 -- handles SQL that does not match the catalog. The fields of properties are SQL for the table's properties of the same names.
 CREATE OR REPLACE FUNCTION cellshift.render_write_rule(bound jsonb, properties jsonb, recovery text) RETURNS text

@@ -95,7 +95,7 @@ BEGIN
     ELSE
         statement := format('cellshift_owner := %s;', cellshift.render_template(bound, 'usual_owner', NULL, binding.images));
     END IF;
-    IF bound -> 'ancestors' <> '[]' THEN
+    IF cellshift.can_be_outdated(bound) THEN
         statement := cellshift.render_handler(statement, 'NULL;');
     END IF;
     function_name := cellshift.create_generated_function('find_owner', binding.parameters || salt, CASE WHEN bound ? 'chain' THEN 'text STRICT' ELSE 'text' END, NOT bound ? 'chain',

@@ -83,7 +83,7 @@ BEGIN
             root, cellshift.render_template(bound, 'key', 'OLD'), cellshift.render_template(bound, 'key', 'NEW'));
     ELSE
         function_names[1] := cellshift.create_generated_function('guard_write', parameters, 'void', true,
-            cellshift.render_general_path(bound, is_rebound OR bound -> 'ancestors' <> '[]' OR NOT has_event_triggers));
+            cellshift.render_general_path(bound, is_rebound OR cellshift.can_be_outdated(bound) OR NOT has_event_triggers));
         statements := format(E'\n    FOUND := %s(%s) IS NULL;', function_names[1], arguments);
         IF has_shortcut THEN
             shortcut := cellshift.create_shortcut_branches(root, bound, salt, guards.deferred_branches, guards.defers_snapshot_guard);
