@@ -36,6 +36,9 @@ func TestMoveRevertAndPurgeAsManagedAdministrator(t *testing.T) {
 			require.Contains(t, result.Stdout+result.Stderr, warning)
 		}
 	}
+	plan := cluster.Run("move", "plan", "1", "--to", "cell-2")
+	require.Contains(t, plan.Stdout+plan.Stderr, "waives_event_triggers")
+	pgtest.Exec(t, pg.ReplaceLogin(cluster.GetAdminDSN(1), "administrator", "managed", "app"), waiveEventTriggersSQL)
 	cluster.ExecOnCells("CREATE TABLE later (id serial PRIMARY KEY, org_id int)")
 	for _, command := range [][]string{{"start", "1", "--to", "cell-2", "--wait"}, {"revert", "1"}} {
 		cluster.MustRun(append([]string{"move"}, command...)...)

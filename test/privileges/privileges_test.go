@@ -21,6 +21,8 @@ GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO cellshift;
 GRANT EXECUTE ON FUNCTION pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid,
     pg_replication_origin_session_setup TO cellshift;`
 
+const waiveEventTriggersSQL = "UPDATE cellshift.installation SET waives_event_triggers = true"
+
 func TestMoveRevertAndPurgeWithoutSuperuser(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.WithSingleNodes())
@@ -37,6 +39,7 @@ func TestMoveRevertAndPurgeWithoutSuperuser(t *testing.T) {
 		require.NoError(t, err)
 		address.User = url.UserPassword("cellshift", "unprivileged")
 		cluster.MustRun("cell", "add", name, "--dsn", address.String())
+		pgtest.Exec(t, cluster.GetAdminDSN(index+1), waiveEventTriggersSQL)
 	}
 
 	for _, command := range [][]string{{"start", "1", "--to", "cell-2", "--wait"}, {"revert", "1"}, {"purge", "1"}} {

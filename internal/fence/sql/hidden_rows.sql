@@ -49,7 +49,7 @@ BEGIN
     END IF;
 END $$;
 
--- A trigger that cannot see a fenced parent would accept the writes to its children.
+-- A trigger that cannot see a fenced parent would accept the writes to its children. Only follow_row_security ends the option's FORCE in time.
 CREATE OR REPLACE FUNCTION cellshift.check_hiding_privileges(relation regclass) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -58,6 +58,10 @@ BEGIN
     IF NOT (SELECT (rolsuper OR rolbypassrls) AND pg_has_role(table_owner, 'USAGE') FROM pg_roles WHERE rolname = current_user) THEN
         RAISE EXCEPTION 'hide_unowned on table % requires that role % has BYPASSRLS and is a member of the table''s owner, %', relation, current_user, table_owner
             USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
+    IF (SELECT NOT relrowsecurity AND NOT relforcerowsecurity FROM pg_class WHERE oid = relation) AND NOT cellshift.has_event_triggers() THEN
+        RAISE EXCEPTION 'hide_unowned on table % requires the event triggers, without which a later policy would hide rows from the table''s owner; as a superuser, run SELECT cellshift.create_event_triggers()',
+            relation USING ERRCODE = 'object_not_in_prerequisite_state';
     END IF;
 END $$;
 
@@ -110,8 +114,7 @@ BEGIN
             RAISE EXCEPTION 'hide_unowned would activate the policies of table %, whose row security is disabled', relation
                 USING ERRCODE = 'object_not_in_prerequisite_state';
         END IF;
-        -- Only the event triggers notice the application's FORCE.
-        INSERT INTO cellshift.forced_table SELECT oid FROM pg_class WHERE oid = $1 AND NOT relforcerowsecurity AND cellshift.has_event_triggers() ON CONFLICT DO NOTHING;
+        INSERT INTO cellshift.forced_table SELECT oid FROM pg_class WHERE oid = $1 AND NOT relforcerowsecurity ON CONFLICT DO NOTHING;
         PERFORM cellshift.execute_ddl(format($sql$DROP POLICY IF EXISTS cellshift_allow_all ON %1$s;
             CREATE POLICY cellshift_allow_all ON %1$s USING (NOT EXISTS (
                 SELECT FROM pg_policy WHERE polrelid = %1$L::regclass AND polpermissive AND polname <> 'cellshift_allow_all'));

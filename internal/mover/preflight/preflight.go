@@ -106,7 +106,7 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		return err
 	})
 	problems, err := current.runStages(ctx, slices.Concat([]check{(*run).checkSettings, (*run).checkSchemas}, catalogChecks, []check{
-		(*run).checkExpressions, (*run).checkTenant, (*run).checkPublications, (*run).checkLockTables,
+		(*run).checkExpressions, (*run).checkTenant, (*run).checkPublications, (*run).checkLockTables, (*run).checkEventTriggers,
 	}))
 	var rowErr error
 	if err == nil && !slices.ContainsFunc(problems, (*problem).GetBlocking) {

@@ -8,6 +8,7 @@ start_cluster
 create_fixture
 [ "${CONTROL:-0}" = 1 ] || use_prepared_role
 register_cells
+waive_event_triggers
 start_ready_move
 run_cutover
 migration="ALTER TABLE proj RENAME org TO org_old; ALTER TABLE proj ADD org bigint"

@@ -1,0 +1,43 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+// eventTriggersSQL also runs on a cell whose fence is outdated, which checkFence reports.
+const eventTriggersSQL = `SELECT cellshift.has_event_triggers(), to_jsonb(installation) @> '{"waives_event_triggers": true}' FROM cellshift.installation`
+
+// checkEventTriggers refuses a cell on which a migration could let the old copy accept writes: only an event trigger runs between
+// a statement that creates a table, or replaces its owner column, and the next write. A target has the old copy after a revert.
+func (r *run) checkEventTriggers(ctx context.Context) (problems []*problem, err error) {
+	if r.IsRevert {
+		return nil, nil
+	}
+	// The source's waiver includes the target, which can be a database that the move has just created.
+	var isWaived bool
+	checkCell := func(conn *pgx.Conn, name domain.CellName) error {
+		var hasEventTriggers, hasWaiver bool
+		if err := conn.QueryRow(ctx, eventTriggersSQL).Scan(&hasEventTriggers, &hasWaiver); err != nil {
+			return fmt.Errorf("check the event triggers of cell %s: %w", name, err)
+		}
+		if isWaived = isWaived || hasWaiver; !hasEventTriggers && !isWaived {
+			problems = append(problems, newBlocker("privileges",
+				fmt.Sprintf("cell %s lacks the fence's event triggers, so after a migration it could accept and lose the writes of a tenant that has left", name),
+				"repeat `cellshift cell add` with a superuser's DSN, or run as a superuser: `SELECT cellshift.create_event_triggers()`; "+
+					"or if the service allows none, and every write passes a router or check_owner, run as Cellshift's role: `UPDATE cellshift.installation SET waives_event_triggers = true`"))
+		}
+		return nil
+	}
+	err = r.sessions.useSession(ctx, func(current session) error {
+		if err := checkCell(current.source, r.SourceName); err != nil {
+			return err
+		}
+		return checkCell(current.target, r.TargetName)
+	})
+	return problems, err
+}
