@@ -130,6 +130,8 @@ func TestRowMayNameAParentThatItsTransactionHasDeleted(t *testing.T) {
 		"  history: {parent: {column: note_id, table: note}}")
 	f.moveAway()
 	f.execute(f.app, "WITH deleted AS (DELETE FROM note WHERE id > 1001 RETURNING id) INSERT INTO history SELECT id FROM deleted")
+	f.execute(f.admin, "UPDATE cellshift.deleted_key SET deleted_at = deleted_at - interval '25 hours'")
+	require.NoError(t, (&fence.ReleasedKeyPruner{Conn: f.admin}).PruneKeys(f.ctx))
 	f.requireRefused(fence.StateForeign, "INSERT INTO history VALUES (1002)", "DELETE FROM note WHERE id = 1000; INSERT INTO history VALUES (1000), (999)")
 }
 
@@ -149,4 +151,16 @@ func TestCreatorOfARowIsRecordedWhileItsOwnerIsNull(t *testing.T) {
 			UPDATE fork SET n = 1; UPDATE fork SET firm_id = 2 WHERE id = 2; DELETE FROM fork WHERE id = 3; UPDATE fork SET id = 7 WHERE id = 4`)
 		require.Equal(t, "2 {1}; 2 {7}", f.queryText(f.admin, recordsSQL))
 	}
+}
+
+func TestRowMayNameADeletedParentUntilItsTenantLeaves(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE history (note_id int); INSERT INTO note VALUES (1000, 20)", "  history: {parent: {column: note_id, table: note}}")
+	f.moveAway()
+	f.execute(f.app, "DELETE FROM note WHERE id = 1000")
+	require.NoError(t, (&fence.ReleasedKeyPruner{Conn: f.admin}).PruneKeys(f.ctx))
+	f.execute(f.app, "INSERT INTO history VALUES (1000)")
+	f.requireRefused(fence.StateForeign, "INSERT INTO history VALUES (1001)")
+	f.execute(f.admin, "UPDATE cellshift.deleted_key SET tenant = '1'")
+	f.requireRefused(fence.StateForeign, "INSERT INTO history VALUES (1000)")
 }

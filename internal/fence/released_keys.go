@@ -50,7 +50,7 @@ type ReleasedKeyPruner struct {
 	wait  Wait
 }
 
-// PruneKeys begins or polls the wait, and deletes its keys if it has ended. It does not block.
+// PruneKeys begins or polls the wait, and deletes its keys if it has ended. It does not block. It also calls pruneDeletedKeys.
 func (pruner *ReleasedKeyPruner) PruneKeys(ctx context.Context) (err error) {
 	if pruner.label != "" {
 		err = PollWaits(ctx, pruner.Conn, "", &pruner.wait)
@@ -64,5 +64,5 @@ func (pruner *ReleasedKeyPruner) PruneKeys(ctx context.Context) (err error) {
 		pruner.label = ""
 		return fmt.Errorf("prune cellshift.released_key: %w", err)
 	}
-	return nil
+	return pruneDeletedKeys(ctx, pruner.Conn)
 }

@@ -1,5 +1,6 @@
 -- A transaction can write a row, such as one of a history, for a parent that it has deleted. That parent was no departed tenant's, or its
 -- deletion would have been refused. The digests of such keys are in 64 settings, so that a savepoint's rollback discards them.
+-- A later transaction finds them in deleted_key, for as long as the parent's tenant is on the cell and the controllers keep the record.
 CREATE OR REPLACE FUNCTION cellshift.get_deletion_setting(key_digest bigint) RETURNS text
 LANGUAGE sql IMMUTABLE RETURN 'cellshift.deleted_keys_' || (key_digest & 63)::text;
 
@@ -18,9 +19,23 @@ BEGIN
     END LOOP;
 END $$;
 
+CREATE OR REPLACE FUNCTION cellshift.store_deleted_keys(link_hashes bigint[], tenant_key text) RETURNS void
+LANGUAGE plpgsql STRICT AS $$
+BEGIN
+    INSERT INTO cellshift.deleted_key (key_digest, tenant) SELECT unnest(array_remove(link_hashes[cardinality(link_hashes) / 2 + 1:], NULL)), tenant_key;
+END $$;
+
+-- A sequential scan would conflict with every SERIALIZABLE deletion.
+CREATE OR REPLACE FUNCTION cellshift.is_deletion_stored(digest bigint) RETURNS boolean
+LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+    RETURN (SELECT bool_and(coalesce(cellshift.get_state(tenant), 'active') IN ('active', 'exporting')) FROM cellshift.deleted_key WHERE key_digest = digest);
+END $$;
+
 CREATE OR REPLACE FUNCTION cellshift.has_deleted_keys(key_digests bigint[]) RETURNS boolean
-LANGUAGE sql STABLE RETURN (
-    SELECT bool_and((strpos(current_setting(cellshift.get_deletion_setting(key_digest), true) COLLATE "C", lpad(to_hex(key_digest), 17)) > 0) IS TRUE) IS TRUE
+LANGUAGE sql RETURN (
+    SELECT bool_and((strpos(current_setting(cellshift.get_deletion_setting(key_digest), true) COLLATE "C", lpad(to_hex(key_digest), 17)) > 0
+        OR cellshift.is_deletion_stored(key_digest)) IS TRUE) IS TRUE
     FROM unnest(key_digests) AS key_digest WHERE key_digest IS NOT NULL);
 
 -- A function of its own, so that all tables share its plan.
@@ -35,9 +50,11 @@ CREATE OR REPLACE FUNCTION cellshift.create_deletion_guard(root oid, bound jsonb
 LANGUAGE plpgsql AS $$
 BEGIN
     IF bound -> 'link_enforced' @> 'false' AND bound ? 'link_hashes' THEN
-        function_name := cellshift.create_guard_function('guard_deletion', bound, salt, 'link_hashes bigint[];',
-            cellshift.render_handler(cellshift.render_statements(bound, 'link_hashes := @OLD.link_hashes@;'), 'NULL;')
-            || '    FOUND := cellshift.record_deleted_keys(link_hashes) IS NULL;');
+        function_name := cellshift.create_guard_function('guard_deletion', bound, salt, 'link_hashes bigint[]; cellshift_tenant text;',
+            cellshift.render_handler(cellshift.render_statements(bound, 'link_hashes := @OLD.link_hashes@; cellshift_tenant := @OLD.owner@;'), 'NULL;')
+            || '    FOUND := cellshift.record_deleted_keys(link_hashes) IS NULL;'
+            -- A cascade has already deleted the row's own parent.
+            || ' FOUND := cellshift.store_deleted_keys(link_hashes, COALESCE(cellshift_tenant, cellshift.get_checked_tenant())) IS NULL;');
         branch := cellshift.render_guard_call('NEW.ctid IS NULL AND cellshift.has_any_departure()', function_name, root);
     END IF;
 END $$;

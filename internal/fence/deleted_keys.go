@@ -1,0 +1,18 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// pruneDeletedKeys deletes a batch of the records in cellshift.deleted_key that are older than a day.
+func pruneDeletedKeys(ctx context.Context, conn *pgx.Conn) error {
+	err := executeSQL(ctx, conn, `SET LOCAL synchronous_commit = off; DELETE FROM cellshift.deleted_key WHERE ctid = ANY (ARRAY(
+		SELECT ctid FROM cellshift.deleted_key WHERE deleted_at < now() - interval '1 day' ORDER BY deleted_at LIMIT 100000 FOR UPDATE SKIP LOCKED))`)
+	if err != nil {
+		return fmt.Errorf("prune cellshift.deleted_key: %w", err)
+	}
+	return nil
+}
