@@ -62,11 +62,21 @@ func TestRolledBackConstraintCheckRunsAgainAtCommit(t *testing.T) {
 	require.ErrorContains(t, executeScript(t, writer, "COMMIT"), "SQLSTATE 40001")
 }
 
-func TestImportWaitsForAnImmediateConstraintCheck(t *testing.T) {
+func TestRowIsCheckedAtCommitUnderImmediateConstraints(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, danglingDDL, "", "", danglingTenancy)
 	startManualMove(c)
 	writer := connectNeighbour(t, c, `BEGIN; SET CONSTRAINTS ALL IMMEDIATE; INSERT INTO label VALUES (900, 5, 9)`)
+	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO proj VALUES (5, 1)`)
+	waitForValue(t, c, c.GetAdminDSN(2), hasImportedProjectSQL)
+	require.ErrorContains(t, executeScript(t, writer, "COMMIT"), "SQLSTATE 40001")
+}
+
+func TestImportWaitsForAnImmediateConstraintCheck(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, danglingDDL, "", "", danglingTenancy)
+	startManualMove(c)
+	writer := connectNeighbour(t, c, `BEGIN; INSERT INTO label VALUES (900, 5, 9); SET CONSTRAINTS ALL IMMEDIATE`)
 	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO proj VALUES (5, 1)`)
 	waitForValue(t, c, c.GetAdminDSN(2), `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'cellshift.claim_lock'::regclass AND NOT granted)`)
 	require.NoError(t, executeScript(t, writer, "COMMIT"))

@@ -205,6 +205,17 @@ EXCEPTION WHEN lock_not_available THEN
         USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', HINT = 'Retry the transaction.';
 END $$;
 
+-- Under SET CONSTRAINTS ALL IMMEDIATE, exclude_claims would run at once, and its lock would stop every import until the transaction ends.
+CREATE OR REPLACE FUNCTION cellshift.defer_orphan_check() RETURNS trigger
+LANGUAGE plpgsql AS $$
+BEGIN
+    SET CONSTRAINTS cellshift.check_orphan DEFERRED;
+    RETURN NEW;
+END $$;
+
+CREATE OR REPLACE TRIGGER defer_orphan_check BEFORE INSERT ON cellshift.pending_orphan FOR EACH ROW WHEN (NOT NEW.needs_parent) EXECUTE FUNCTION cellshift.defer_orphan_check();
+ALTER TABLE cellshift.pending_orphan ENABLE ALWAYS TRIGGER defer_orphan_check;
+
 -- Runs before a mover searches for the rows that name its new claims. Afterwards a query sees every
 -- row that can miss them. The transaction must end with count_claims.
 CREATE OR REPLACE FUNCTION cellshift.lock_claims(has_dangling_rows boolean) RETURNS void
