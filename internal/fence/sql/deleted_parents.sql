@@ -32,17 +32,32 @@ BEGIN
     RETURN (SELECT bool_and(coalesce(cellshift.get_state(tenant), 'active') IN ('active', 'exporting')) FROM cellshift.deleted_key WHERE key_digest = digest);
 END $$;
 
+CREATE OR REPLACE FUNCTION cellshift.is_deleted_by_transaction(key_digest bigint) RETURNS boolean
+LANGUAGE sql STABLE RETURN (strpos(current_setting(cellshift.get_deletion_setting(key_digest), true) COLLATE "C", lpad(to_hex(key_digest), 17)) > 0) IS TRUE;
+
 CREATE OR REPLACE FUNCTION cellshift.has_deleted_keys(key_digests bigint[]) RETURNS boolean
 LANGUAGE sql RETURN (
-    SELECT bool_and((strpos(current_setting(cellshift.get_deletion_setting(key_digest), true) COLLATE "C", lpad(to_hex(key_digest), 17)) > 0
-        OR cellshift.is_deletion_stored(key_digest)) IS TRUE) IS TRUE
+    SELECT bool_and((cellshift.is_deleted_by_transaction(key_digest) OR cellshift.is_deletion_stored(key_digest)) IS TRUE) IS TRUE
     FROM unnest(key_digests) AS key_digest WHERE key_digest IS NOT NULL);
 
--- A function of its own, so that all tables share its plan.
+-- lock_possible_owners for a row whose parents, key_digests, are absent. If this transaction has deleted them, no transaction
+-- that its snapshot misses has given the row to a sealed tenant: each parent's trigger has checked that parent's owner.
+CREATE OR REPLACE FUNCTION cellshift.lock_orphan_owners(key_digests bigint[]) RETURNS text[]
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF cellshift.uses_transaction_snapshot() THEN
+        IF (SELECT bool_and(cellshift.is_deleted_by_transaction(key_digest)) FROM unnest(key_digests) AS key_digest WHERE key_digest IS NOT NULL) THEN
+            RETURN cellshift.lock_exporting_tenants();
+        END IF;
+    END IF;
+    RETURN cellshift.lock_possible_owners();
+END $$;
+
+-- True if a tenant has left, or can have left since the snapshot. A function of its own, so that all tables share its plan.
 CREATE OR REPLACE FUNCTION cellshift.has_any_departure() RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN EXISTS (SELECT FROM cellshift.ownership WHERE has_departed);
+    RETURN cellshift.has_fenced_rows() AND cellshift.uses_transaction_snapshot() OR EXISTS (SELECT FROM cellshift.ownership WHERE has_departed);
 END $$;
 
 -- The WHEN clause of a trigger function that records deleted keys. Both results are NULL if foreign keys tie all children to the table.

@@ -34,7 +34,7 @@ DECLARE
         IF old_owner IS NULL THEN$template$, $template$
             -- The parent can also appear while the write waits for a freeze.
             IF NOT $template$ || nullif(properties ->> 'has_enforced_ancestors', 'true')
-            || ' AND @OLD.is_dangling@ THEN FOUND := cellshift.lock_possible_owners() IS NULL; END IF;', $template$
+            || ' AND @OLD.is_dangling@ THEN FOUND := cellshift.lock_orphan_owners(@OLD.parent_digests@) IS NULL; END IF;', $template$
             SELECT @OLD.owner@, @OLD.is_dangling@ INTO old_owner, old_is_dangling;
         END IF;
     END IF;
@@ -105,7 +105,7 @@ DECLARE
         SELECT jsonb_object_agg(key, format('cellshift.evaluate_template(bound, %L, %%s, NULL::%s)', key, value)) FROM jsonb_each_text('{
             "owner": "text", "claimant": "text", "owner_columns": "text", "is_dangling": "boolean", "key": "text[]", "links": "text[]",
             "successor": "text[]", "link_hashes": "bigint[]", "locks_zone": "boolean", "parent_owners": "text[]",
-            "needs_owner": "boolean", "has_undeclared_type": "boolean"}')));
+            "parent_digests": "bigint[]", "needs_owner": "boolean", "has_undeclared_type": "boolean"}')));
     properties jsonb := jsonb_build_object(
         'link_columns', $sql$cellshift.get_array(bound, 'link_columns')$sql$, 'link_enforced', $sql$cellshift.get_array(bound, 'link_enforced')::boolean[]$sql$,
         'has_enforced_ancestors', $sql$bound ? 'has_enforced_ancestors'$sql$, 'has_fallback_descendants', $sql$(bound -> 'has_fallback_descendants')::boolean$sql$,
