@@ -69,6 +69,7 @@ var (
 		"ledger",
 		"waits",
 		"assignments",
+		"deferred_lookups",
 		"row_creators",
 		"admission",
 		"old_ids",

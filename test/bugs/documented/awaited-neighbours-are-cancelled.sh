@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# An open transaction of tenant 2 has referenced 40 shared rows. A resident of the target has checked a dangling row's constraints twice, and stays open.
+# An open REPEATABLE READ transaction of tenant 2 has referenced 40 shared rows. A resident of the target has checked a dangling row's constraints twice, and stays open.
 # Expected: the cutover waits for both, and cancels neither, until the operator passes --cancel-writers-after. The tenant then moves.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/helpers.bash"
@@ -12,7 +12,7 @@ run_on_target "INSERT INTO org VALUES (3)" || exit
 register_cells 'public.account: shared' 'public.comment: {parent: {column: proj, table: public.proj}}'
 start_ready_move
 open_session neighbour "$(get_router_dsn 2)"
-run_in_session neighbour "BEGIN; INSERT INTO seat SELECT id, 2, id FROM generate_series(1, 40) id"
+run_in_session neighbour "BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO seat SELECT id, 2, id FROM generate_series(1, 40) id"
 open_session resident "$(get_router_dsn 3)"
 run_in_session resident "BEGIN; INSERT INTO comment VALUES (1, 900); SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL IMMEDIATE"
 run_on_router "INSERT INTO seat VALUES (100, 1, 100)" "INSERT INTO proj(id, org) VALUES (50, 1)" || exit
