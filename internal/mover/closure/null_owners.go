@@ -29,10 +29,10 @@ func (checker *Checker) CheckNullOwners(ctx context.Context, table *tenancy.Tabl
 func (checker *Checker) checkNullOwners(ctx context.Context, table *tenancy.Table, fromSQL string) ([]Violation, error) {
 	key := table.GetAssignmentKey(alias)
 	results, err := checker.Source.runScript(ctx, "", []string{selectHashesAndKey(table, nil) + pg.FormatSQL(
-		"@from@ AND @has_null_owner@ AND @needs_owner@ AND COALESCE(@own_record@, @creator@, @tenant@) = @tenant@ LIMIT @limit@", pg.Operands{
+		"@from@ AND @has_null_owner@ AND @needs_owner@ AND (@own_record@ IS NOT NULL OR @creator@ IS NULL AND NOT (@may_dangle@)) LIMIT @limit@", pg.Operands{
 			"from": fromSQL, "has_null_owner": table.GetNullOwnerPredicate(alias), "needs_owner": table.GetNeedsOwnerPredicate(alias),
 			"own_record": table.GetCreatorExpression(key, checker.Tenant), "creator": table.GetCreatorExpression(key, ""),
-			"tenant": pg.QuoteLiteral(checker.Tenant), "limit": fmt.Sprint(maxBuiltInRows + 1),
+			"may_dangle": checker.getDanglingEndPredicate(table), "limit": fmt.Sprint(maxBuiltInRows + 1),
 		})})
 	if err != nil || len(results[0]) == 0 {
 		return nil, err
@@ -50,4 +50,22 @@ func (checker *Checker) checkNullOwners(ctx context.Context, table *tenancy.Tabl
 			table.Name, checker.Source.Name, formatSampleKeys(table, keys)),
 		Remedy: describeUnownedRemedy(table),
 	}}, nil
+}
+
+// getDanglingEndPredicate is true for a row that a reference with `dangling: true` ties to a row of the tenant. That entry permits it to stay.
+func (checker *Checker) getDanglingEndPredicate(table *tenancy.Table) string {
+	const ownedAlias = "cellshift_owned"
+	terms := []string{"false"}
+	addTerm := func(reference *tenancy.Reference, owned *tenancy.Table, join string) {
+		if reference.AllowsDangling && owned.Kind == tenancy.KindOwned {
+			terms = append(terms, fmt.Sprintf("EXISTS (SELECT FROM %s %s WHERE %s AND %s)", owned.GetRelation(), ownedAlias, join, owned.GetOwnedPredicate(ownedAlias, checker.Tenant)))
+		}
+	}
+	for _, reference := range table.References {
+		addTerm(reference, reference.Parent, reference.GetJoinCondition(alias, ownedAlias))
+	}
+	for _, reference := range table.ReferencedBy {
+		addTerm(reference, reference.Child, reference.GetJoinCondition(ownedAlias, alias))
+	}
+	return strings.Join(terms, " OR ")
 }
