@@ -219,6 +219,11 @@ func (model *boundaryModel) getTenancyFile(wrongRules map[*boundaryTable]string,
 			rule = wrongRule
 		}
 		file += fmt.Sprintf("  %s: %s\n", table.name, rule)
+		if table.kind == kindColumn {
+			references += fmt.Sprintf("  - {from: %s, column: org, to: none}\n", table.name)
+		} else if table.parent != nil {
+			references += fmt.Sprintf("  - {from: %s, column: parent_id, to: none}\n", table.name)
+		}
 		if table.style == linkDeclared || table.style == linkUndeclared && isComplete {
 			references += fmt.Sprintf("  - {from: %s, column: link_id, to: %s}\n", table.name, table.linked.name)
 		}

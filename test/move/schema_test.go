@@ -120,7 +120,9 @@ func (schema *randomSchema) getTenancyFile() string {
 	file, references := "root: {table: organizations, key: id}\ntables:\n", "references:\n"
 	for _, table := range schema.tables {
 		var rules []string
+		ruleColumn := "org"
 		addParent := func(column string, parent *randomTable) {
+			ruleColumn = column
 			rules = append(rules, fmt.Sprintf("{parent: {column: %s, table: '%s'}}", column, parent.name))
 			if table.isTree || table.hasColumn {
 				references += fmt.Sprintf("  - {from: '%s', column: %s, to: '%s', dangling: true}\n", table.name, column, parent.name)
@@ -135,6 +137,7 @@ func (schema *randomSchema) getTenancyFile() string {
 		if table.hasColumn {
 			rules = append(rules, "{column: org}")
 		}
+		references += fmt.Sprintf("  - {from: '%s', column: %s, to: none}\n", table.name, ruleColumn)
 		file += fmt.Sprintf("  '%s': {any_of: [%s]}\n", table.name, strings.Join(rules, ", "))
 	}
 	return file + references

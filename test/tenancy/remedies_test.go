@@ -68,7 +68,7 @@ func TestPrintedRemediesOfCollisionsWork(t *testing.T) {
 		INSERT INTO priority VALUES (4, 2, NULL)`,
 		`INSERT INTO org VALUES (3); INSERT INTO proj (org) VALUES (3); INSERT INTO setting VALUES (1, 3); INSERT INTO contact VALUES (2, 3, 'a@example.org');
 		INSERT INTO priority VALUES (4, NULL, NULL)`)
-	const file = "root: {table: org, key: id}\ndefault_columns: [org]\ntables:\n  users: shared\n  priority_name: {parent: {column: priority, table: priority}}\n"
+	const file = "root: {table: org, key: id}\ndefault_columns: [org]\nreferences: [{from: priority, column: org, to: none}]\ntables:\n  users: shared\n  priority_name: {parent: {column: priority, table: priority}}\n"
 	c.RegisterCells(file)
 
 	t.Log("no remap changes an email address, and a new database lacks a built-in row that references a user")
