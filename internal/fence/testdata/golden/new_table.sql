@@ -31,7 +31,7 @@ BEGIN
         IF old_owner IS NULL AND (cellshift.has_import() OR current_setting('cellshift.has_cascaded', true) = 'on') THEN old_owner := NULL; END IF;
         IF old_owner IS NULL THEN
             -- The parent can also appear while the write waits for a freeze.
-            IF NOT false AND false THEN FOUND := cellshift.lock_possible_owners() IS NULL; END IF;
+            IF NOT false AND false THEN FOUND := cellshift.lock_orphan_owners(NULL) IS NULL; END IF;
             SELECT cellshift.format_value(OLD."org_id"), false INTO old_owner, old_is_dangling;
         END IF;
     END IF;
