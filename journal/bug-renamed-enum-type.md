@@ -10,4 +10,4 @@
 
 **Test.** `test/bugs/migrations/renamed-enum-type-fails-writes.sh`.
 
-**Cost and limits.** Such writes still fail until the next reconciliation.
+**Remainder.** Such writes, and those after the rename of a label, still failed until the next reconciliation, because the templates have both names as text. A definition now lists its enums by OID, and the slow path that follows a failed statement replaces the outdated names. That needs no event trigger. A table with an enum in its rule or key now has the exception handler of a table with parents. Tests: `renamed-enum-fails-writes-until-reconciliation.sh`, `TestRenamedEnumStaysFencedBeforeTheNextInstallation`.

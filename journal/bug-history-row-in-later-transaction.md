@@ -1,0 +1,15 @@
+# A history row was refused in the transaction after its parent's deletion
+
+**Found by** the independent check of replication.
+
+**Symptom.** Once any tenant had left a cell, a neighbour's job could never write a row for a deleted parent.
+
+**Cause.** An absent parent can be a departed tenant's, and only the deleting transaction knew better.
+
+**Fix.** `cellshift.deleted_key` keeps the digest and the tenant of each such deletion for a day. A row that names it is accepted while that tenant is on the cell. Without the deletion the row would have been accepted as that tenant's, so a stale connection gains nothing.
+
+**Rejected.** Recording the departed tenants' keys instead: a stale connection can name a parent that the new owner has created.
+
+**Cost and limits.** On such a cell, each deletion of a parent whose children have no foreign key looks its tenant up, and writes a row with two index entries. A deletion that is older than a day, or than the cell's first departure, is unknown.
+
+**Test.** `replication/history-row-in-later-transaction-is-refused-after-move.sh`, `TestRowMayNameADeletedParentUntilItsTenantLeaves`; `history-row-of-parent-deleted-before-move-is-refused.sh` is expected to fail.

@@ -1,0 +1,11 @@
+# A neighbour's old snapshot could not delete a parent and then its children
+
+**Found by** the independent check of the documented limits.
+
+**Cause.** A row with an absent parent can have become the sealed tenant's after the snapshot. The fence did not know that the transaction itself had deleted the parent.
+
+**Fix.** During a move, such a transaction records its deleted keys, and their children are locked but not refused.
+
+**Still open** for a parent that the snapshot already lacks: it cannot see whether the tenant has inserted that key since. The error is `40001`, and a retry succeeds.
+
+**Test.** `documented/neighbour-old-snapshot-is-refused-after-seal.sh`; `neighbour-old-snapshot-cannot-delete-orphan-after-seal.sh` is expected to fail.
