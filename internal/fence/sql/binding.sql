@@ -34,6 +34,25 @@ LANGUAGE sql STABLE AS $$
     ) AS bound ON true
 $$;
 
+CREATE OR REPLACE FUNCTION cellshift.has_become_text(registered_type text, bound_type text) RETURNS boolean
+LANGUAGE sql IMMUTABLE RETURN registered_type IN ('smallint', 'integer', 'bigint', 'uuid') AND (bound_type = 'text' OR starts_with(bound_type, 'character varying'));
+
+-- The cast with which the templates can compare a parent column that has become text with its parent's key, unless that key has become text too. Otherwise ''.
+CREATE OR REPLACE FUNCTION cellshift.render_parent_cast(fenced cellshift.fenced_table, column_name text, registered_type text, bound_type text) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF cellshift.has_become_text(registered_type, bound_type) THEN
+        IF EXISTS (
+            SELECT FROM jsonb_to_recordset(fenced.definition #> '{rule, alternatives}') AS link("column" text, parent text, parent_column text)
+            JOIN cellshift.fenced_table AS ancestor ON ancestor.relation = ANY (fenced.ancestors) AND ancestor.quoted_name = link.parent,
+                cellshift.bind_columns(ancestor, ancestor.relation) AS parent_key
+            WHERE link."column" = column_name AND parent_key.quoted_name = link.parent_column AND parent_key.bound_type IN ('smallint', 'integer', 'bigint', 'uuid')) THEN
+            RETURN '::' || registered_type;
+        END IF;
+    END IF;
+    RETURN '';
+END $$;
+
 -- Gives each operand that is a table the field sql. If one of relations has been renamed or has lost a column, that is
 -- a subquery with the registered column names. is_complete is false if a table or column is gone.
 CREATE OR REPLACE FUNCTION cellshift.bind_relations(INOUT operands jsonb, relations oid[], OUT is_rebound boolean, OUT is_complete boolean)
@@ -53,9 +72,10 @@ BEGIN
         SELECT * INTO fenced FROM cellshift.fenced_table WHERE relation = ANY (relations) AND relation_sql IN (quoted_name, 'ONLY ' || quoted_name);
         IF FOUND THEN
             bound_relation := coalesce(cellshift.find_table(fenced.quoted_name), (SELECT oid FROM pg_class WHERE oid = fenced.relation));
-            SELECT string_agg(coalesce(bound_name, cellshift.render_null(registered_type)) || ' AS ' || quoted_name, ', '),
-                bool_or(bound_name IS DISTINCT FROM quoted_name), is_complete AND coalesce(bool_and(bound_name IS NOT NULL), true)
-            INTO select_list, is_renamed, is_complete FROM cellshift.bind_columns(fenced, bound_relation);
+            SELECT string_agg(coalesce(bound_name || parent_cast, cellshift.render_null(registered_type)) || ' AS ' || quoted_name, ', '),
+                bool_or(bound_name || parent_cast IS DISTINCT FROM quoted_name), is_complete AND coalesce(bool_and(bound_name IS NOT NULL), true)
+            INTO select_list, is_renamed, is_complete
+            FROM cellshift.bind_columns(fenced, bound_relation), cellshift.render_parent_cast(fenced, quoted_name, registered_type, bound_type) AS parent_cast;
             IF is_renamed OR cellshift.quote_table(bound_relation) IS DISTINCT FROM fenced.quoted_name THEN
                 is_rebound := true;
                 relation_sql := format('(SELECT %s %s)', select_list || ',', coalesce((
@@ -137,7 +157,7 @@ DECLARE
     operand_values text[];
 BEGIN
     SELECT jsonb_object_agg(quoted_name, CASE WHEN bound_name IS NULL THEN jsonb_build_object('sql', '(' || cellshift.render_null(registered_type) || ')')
-            ELSE jsonb_build_object('bound_name', bound_name) END),
+            ELSE jsonb_build_object('bound_name', bound_name || cellshift.render_parent_cast(fenced, quoted_name, registered_type, bound_type)) END),
         array_agg(bound_type) FILTER (WHERE (bound_name, bound_type) IS DISTINCT FROM (quoted_name, registered_type))
     INTO bound_columns, changed_types FROM cellshift.bind_columns(fenced, fenced.relation);
     -- A new type changes the source, because cached plans fail until the function is replaced. It can have an old type's name.

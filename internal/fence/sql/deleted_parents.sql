@@ -40,13 +40,23 @@ LANGUAGE sql RETURN (
     SELECT bool_and((cellshift.is_deleted_by_transaction(key_digest) OR cellshift.is_deletion_stored(key_digest)) IS TRUE) IS TRUE
     FROM unnest(key_digests) AS key_digest WHERE key_digest IS NOT NULL);
 
+CREATE OR REPLACE FUNCTION cellshift.are_deleted_by_transaction(key_digests bigint[]) RETURNS boolean
+LANGUAGE sql STABLE RETURN (SELECT bool_and(cellshift.is_deleted_by_transaction(key_digest)) FROM unnest(key_digests) AS key_digest WHERE key_digest IS NOT NULL);
+
+CREATE OR REPLACE FUNCTION cellshift.combine_with_tenant(key_digests bigint[], tenant_key text) RETURNS bigint[]
+LANGUAGE sql STABLE STRICT RETURN ARRAY(SELECT unnest(key_digests) # cellshift.get_key_digest(tenant_key));
+
+-- True if this migration has given each of these parents of the tenant another key. A child that follows them keeps its tenant.
+CREATE OR REPLACE FUNCTION cellshift.has_replaced_keys(key_digests bigint[], tenant_key text) RETURNS boolean
+LANGUAGE sql STABLE RETURN cellshift.are_deleted_by_transaction(cellshift.combine_with_tenant(key_digests, tenant_key));
+
 -- lock_possible_owners for a row whose parents, key_digests, are absent. If this transaction has deleted them, no transaction
 -- that its snapshot misses has given the row to a sealed tenant: each parent's trigger has checked that parent's owner.
 CREATE OR REPLACE FUNCTION cellshift.lock_orphan_owners(key_digests bigint[]) RETURNS text[]
 LANGUAGE plpgsql AS $$
 BEGIN
     IF cellshift.uses_transaction_snapshot() THEN
-        IF (SELECT bool_and(cellshift.is_deleted_by_transaction(key_digest)) FROM unnest(key_digests) AS key_digest WHERE key_digest IS NOT NULL) THEN
+        IF cellshift.are_deleted_by_transaction(key_digests) THEN
             RETURN cellshift.lock_exporting_tenants();
         END IF;
     END IF;

@@ -55,6 +55,13 @@ DECLARE
 $template$));
     claims text;
 BEGIN
+    IF bound -> 'templates' ?| '{link_hashes, parent_digests}' THEN
+        statements := statements || cellshift.render_statements(bound, $template$    IF TG_OP = 'UPDATE' AND current_setting('cellshift.migration', true) <> '' THEN
+        IF old_is_dangling AND old_owner IS NULL AND cellshift.has_replaced_keys(@OLD.parent_digests@, new_owner) THEN old_owner := new_owner; old_is_dangling := false; END IF;
+        IF old_links <> new_links THEN FOUND := cellshift.record_deleted_keys(cellshift.combine_with_tenant(@OLD.link_hashes@, old_owner)) IS NULL; END IF;
+    END IF;
+$template$);
+    END IF;
     IF bound -> 'templates' ?| '{link_hashes, parent_owners}' THEN
         statements := statements || cellshift.render_statements(bound, $template$    IF cellshift.has_import() THEN
         old_hashes := @OLD.link_hashes@;
