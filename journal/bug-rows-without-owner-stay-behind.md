@@ -12,6 +12,6 @@
 
 **What failed.** The first version also refused the rows for which another check had just proposed `dangling: true`, so that remedy no longer worked. Such an entry now permits a row without a creator.
 
-**Cost and limits.** A cell with older rows of this kind needs one `to: none` entry for each table, as three tests did. Each write to a table with nullable owner columns evaluates a NULL test, or calls a function on a cell without event triggers; this was not measured. Each gate scans such a table if its owner column has no index. A row whose parent exists and has no tenant is checked only if the tenant's session writes it during the move.
+**Cost and limits.** A cell with older rows of this kind needs one `to: none` entry for each table, as three tests did. Each write to a table with nullable owner columns evaluates a NULL test, or calls a function on a cell without event triggers; this was not measured. Each gate scans such a table if its owner column has no index. The descendants of a built-in row have no creator, since that would take a lookup in every write, so the target must have all of them.
 
-**Test.** `documented/row-without-owner-or-creator-stays-behind.sh`, `TestRowWithoutOwnerBlocksOnlyItsPossibleCreators`, `TestCreatorOfARowIsRecordedWhileItsOwnerIsNull`, `TestWritesAtTheBoundaryAreRecorded`.
+**Test.** `documented/row-without-owner-or-creator-stays-behind.sh`, `child-of-row-without-owner-stays-behind.sh`, `TestRowWithoutOwnerBlocksOnlyItsPossibleCreators`, `TestCreatorOfARowIsRecordedWhileItsOwnerIsNull`, `TestWritesAtTheBoundaryAreRecorded`.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -28,28 +27,68 @@ func (checker *Checker) CheckNullOwners(ctx context.Context, table *tenancy.Tabl
 // checkNullOwners accepts a row of fromSQL that another tenant has created, and a built-in row, which the target has too.
 func (checker *Checker) checkNullOwners(ctx context.Context, table *tenancy.Table, fromSQL string) ([]Violation, error) {
 	key := table.GetAssignmentKey(alias)
-	results, err := checker.Source.runScript(ctx, "", []string{selectHashesAndKey(table, nil) + pg.FormatSQL(
-		"@from@ AND @has_null_owner@ AND @needs_owner@ AND (@own_record@ IS NOT NULL OR @creator@ IS NULL AND NOT (@may_dangle@)) LIMIT @limit@", pg.Operands{
-			"from": fromSQL, "has_null_owner": table.GetNullOwnerPredicate(alias), "needs_owner": table.GetNeedsOwnerPredicate(alias),
-			"own_record": table.GetCreatorExpression(key, checker.Tenant), "creator": table.GetCreatorExpression(key, ""),
-			"may_dangle": checker.getDanglingEndPredicate(table), "limit": fmt.Sprint(maxBuiltInRows + 1),
-		})})
-	if err != nil || len(results[0]) == 0 {
+	return checker.checkBuiltInRows(ctx, table, pg.FormatSQL("@from@ AND @has_null_owner@ AND (@own_record@ IS NOT NULL OR @creator@ IS NULL AND NOT (@may_dangle@))", pg.Operands{
+		"from": fromSQL, "has_null_owner": table.GetNullOwnerPredicate(alias), "may_dangle": checker.getDanglingEndPredicate(table),
+		"own_record": table.GetCreatorExpression(key, checker.Tenant), "creator": table.GetCreatorExpression(key, ""),
+	}), map[builtInRow]bool{})
+}
+
+type builtInRow struct {
+	table *tenancy.Table
+	key   changelog.Key
+}
+
+// checkBuiltInRows requires that the target has the rows of fromSQL that need an owner, and their descendants without one.
+func (checker *Checker) checkBuiltInRows(ctx context.Context, table *tenancy.Table, fromSQL string, isVisited map[builtInRow]bool) ([]Violation, error) {
+	results, err := checker.Source.runScript(ctx, "", []string{
+		fmt.Sprintf("%s%s AND %s LIMIT %d", selectHashesAndKey(table, nil), fromSQL, table.GetNeedsOwnerPredicate(alias), maxBuiltInRows+1),
+	})
+	if err != nil {
 		return nil, err
 	}
-	keys := sliceutil.Map(results[0], func(row resultRow) changelog.Key { return changelog.NewKey(convertToTexts(row[1:])...) })
-	if len(keys) <= maxBuiltInRows {
+	rows := writtenRows{table: table}
+	for _, result := range results[0] {
+		if row := (builtInRow{table, changelog.NewKey(convertToTexts(result[1:])...)}); !isVisited[row] {
+			isVisited[row], rows.keys = true, append(rows.keys, row.key)
+		}
+	}
+	if len(rows.keys) == 0 {
+		return nil, nil
+	}
+	differentKeys := rows.keys
+	if len(results[0]) <= maxBuiltInRows {
 		// Each cell's migration inserts a built-in row at another time.
 		columns := slices.DeleteFunc(listComparedColumns(table), func(column tenancy.Column) bool { return strings.HasPrefix(column.Type, "timestamp") })
-		if keys, err = checker.listDifferentKeys(ctx, writtenRows{table: table, keys: keys}, columns); err != nil || len(keys) == 0 {
+		if differentKeys, err = checker.listDifferentKeys(ctx, rows, columns); err != nil {
 			return nil, err
 		}
 	}
+	if len(differentKeys) == 0 {
+		return checker.checkBuiltInChildren(ctx, rows, isVisited)
+	}
 	return []Violation{{
 		Description: fmt.Sprintf("table %s has rows without an owner that the tenant may have written, and that would stay on cell %s, such as %s",
-			table.Name, checker.Source.Name, formatSampleKeys(table, keys)),
+			table.Name, checker.Source.Name, formatSampleKeys(table, differentKeys)),
 		Remedy: describeUnownedRemedy(table),
 	}}, nil
+}
+
+func (checker *Checker) checkBuiltInChildren(ctx context.Context, parents writtenRows, isVisited map[builtInRow]bool) ([]Violation, error) {
+	const parentAlias = "cellshift_built_in"
+	for _, link := range parents.table.Children {
+		child := link.Child
+		violations, err := checker.checkBuiltInRows(ctx, child, pg.FormatSQL(
+			// OFFSET keeps the planner from resolving the owner of every row of the child table.
+			"FROM (SELECT * FROM @child@ @alias@ WHERE EXISTS (SELECT FROM (SELECT @alias@.* @parents@) @parent@ WHERE @condition@ AND @join@) OFFSET 0) @alias@ WHERE @owner@ IS NULL AND NOT (@may_dangle@)",
+			pg.Operands{
+				"child": child.GetRelation(), "alias": alias, "parents": parents.getFromSQL(parents.table), "parent": parentAlias, "condition": link.GetCondition(alias),
+				"join": link.GetJoinCondition(alias, parentAlias), "owner": child.GetOwnerExpression(alias), "may_dangle": checker.getDanglingEndPredicate(child),
+			}), isVisited)
+		if err != nil || len(violations) > 0 {
+			return violations, err
+		}
+	}
+	return nil, nil
 }
 
 // getDanglingEndPredicate is true for a row that a reference with `dangling: true` ties to a row of the tenant. That entry permits it to stay.

@@ -27,3 +27,15 @@ func TestRowWithoutOwnerBlocksOnlyItsPossibleCreators(t *testing.T) {
 	requireBlockers(t, runPlan(t, request), "such as (id)=(4)")
 	requireBlockers(t, runPlan(t, revert), "such as (id)=(4)")
 }
+
+func TestDescendantsOfABuiltInRowMustBeOnTheTarget(t *testing.T) {
+	t.Parallel()
+	request := scenario{
+		ddl: `CREATE TABLE templates (id int PRIMARY KEY, org int); CREATE TABLE fields (id int PRIMARY KEY, template int, outer_field int);
+			INSERT INTO templates VALUES (1); INSERT INTO fields VALUES (1, 1, NULL)`,
+		rules: "fields: {any_of: [{parent: {column: template, table: templates}}, {parent: {column: outer_field, table: fields}}]}",
+	}.createRequest(t)
+	requireBlockers(t, runPlan(t, request))
+	pgtest.Exec(t, request.Source, "INSERT INTO fields VALUES (2, NULL, 1)")
+	requireBlockers(t, runPlan(t, request), "such as (id)=(2)")
+}

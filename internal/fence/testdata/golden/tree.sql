@@ -53,6 +53,10 @@ BEGIN
         successor := COALESCE((SELECT ARRAY[(COALESCE(CASE WHEN (cellshift_successor."parent_id" IS NOT NULL AND (cellshift_successor."id" OPERATOR(pg_catalog.=) cellshift_successor."parent_id") IS NOT TRUE) THEN cellshift.resolve_owner_HASH(1, (cellshift_successor."parent_id")::pg_catalog.text COLLATE pg_catalog."default", ROW(0, cellshift_successor."id")::pg_catalog.text, NULL) END, cellshift_successor."org_id"::pg_catalog.text))] FROM ONLY "public"."tree" AS cellshift_successor WHERE cellshift_successor."id" OPERATOR(pg_catalog.=) OLD."id" LIMIT 1));
         IF successor IS NOT NULL THEN is_reparented := true; new_owner := successor[1]; new_key := old_key; new_links := old_links; END IF;
     END IF;
+    IF TG_OP = 'UPDATE' AND current_setting('cellshift.migration', true) <> '' THEN
+        IF old_is_dangling AND old_owner IS NULL AND cellshift.has_replaced_keys(NULL, new_owner) THEN old_owner := new_owner; old_is_dangling := false; END IF;
+        IF old_links <> new_links THEN FOUND := cellshift.record_deleted_keys(cellshift.combine_with_tenant(ARRAY[CASE WHEN (OLD."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(OLD."id")::bigint], '1926906586'::bigint) END, cellshift.get_key_digest('"public"."tree""id"' || (OLD."id")::bigint::text)], old_owner)) IS NULL; END IF;
+    END IF;
     IF cellshift.has_import() THEN
         old_hashes := ARRAY[CASE WHEN (OLD."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(OLD."id")::bigint], '1926906586'::bigint) END, cellshift.get_key_digest('"public"."tree""id"' || (OLD."id")::bigint::text)];
         new_hashes := CASE WHEN (TG_OP = 'INSERT' AND cellshift.lock_zone('1926906586', NEW."id"::bigint)) IS NOT TRUE THEN ARRAY[CASE WHEN (NEW."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(NEW."id")::bigint], '1926906586'::bigint) END, cellshift.get_key_digest('"public"."tree""id"' || (NEW."id")::bigint::text)] END;
