@@ -9,8 +9,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
-// eventTriggersSQL also runs on a cell whose fence is outdated, which checkFence reports.
-const eventTriggersSQL = `SELECT cellshift.has_event_triggers(), to_jsonb(installation) @> '{"waives_event_triggers": true}' FROM cellshift.installation`
+const eventTriggersSQL = `SELECT cellshift.has_event_triggers(), waives_event_triggers FROM cellshift.installation`
 
 // checkEventTriggers refuses a cell on which a migration could let the old copy accept writes: only an event trigger runs between
 // a statement that creates a table, or replaces its owner column, and the next write. A target has the old copy after a revert.

@@ -106,7 +106,7 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		return err
 	})
 	problems, err := current.runStages(ctx, slices.Concat([]check{(*run).checkSettings, (*run).checkSchemas}, catalogChecks, []check{
-		(*run).checkExpressions, (*run).checkTenant, (*run).checkPublications, (*run).checkLockTables, (*run).checkEventTriggers,
+		(*run).checkExpressions, (*run).checkTenant, (*run).checkPublications, (*run).checkLockTables,
 	}))
 	var rowErr error
 	if err == nil && !slices.ContainsFunc(problems, (*problem).GetBlocking) {
@@ -114,7 +114,7 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		if request.Thorough {
 			rowChecks = append(rowChecks, (*run).checkIndexes)
 		}
-		rowProblems, rowErr = current.runRowStages(rowContext, []check{(*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample, (*run).checkIsolation, (*run).checkNullOwners})
+		rowProblems, rowErr = current.runRowStages(rowContext, []check{(*run).checkEventTriggers, (*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample, (*run).checkIsolation, (*run).checkNullOwners})
 	}
 	err = cmp.Or(fenceCheck.Wait(), err)
 	if err == nil && len(fenceProblems) > 0 {
