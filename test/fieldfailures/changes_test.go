@@ -94,7 +94,8 @@ func TestKeylessTablesKeepDuplicatesAndStayWritable(t *testing.T) {
 				ALTER TABLE full_identity REPLICA IDENTITY FULL;
 				CREATE TABLE no_identity (organization_id int NOT NULL, kind text NOT NULL, payload json);
 				CREATE TABLE keyless_children (project_id bigint, label text)`,
-			rules: "  keyless_children: {parent: {column: project_id, table: projects}}\n",
+			rules: "  keyless_children: {parent: {column: project_id, table: projects}}\n" +
+				"references: [{from: full_identity, column: organization_id, to: none}, {from: keyless_children, column: project_id, to: none}]\n",
 			sourceRows: `INSERT INTO full_identity VALUES (1, NULL), (1, NULL), (2, 0), (NULL, 0);
 				INSERT INTO no_identity VALUES (1, 'a', '1'), (1, 'a', '1'), (1, 'a', '1'), (2, 'a', '1');
 				INSERT INTO keyless_children VALUES (1, NULL), (1, NULL), (2, 'x'), (3, 'neighbour'), (NULL, 'unowned')`,

@@ -196,7 +196,7 @@ func TestTenancyFileChangesDuringTheMove(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, application{
 		schema:     `CREATE TABLE settings (id int PRIMARY KEY, organization_id bigint); CREATE TABLE invoices (id int PRIMARY KEY, issuer_id bigint, payer_id bigint)`,
-		rules:      "  settings: local\n  invoices: {column: issuer_id}\n",
+		rules:      "  settings: local\n  invoices: {column: issuer_id}\nreferences: [{from: invoices, column: issuer_id, to: none}]\n",
 		sourceRows: "INSERT INTO settings VALUES (1, 1), (2, 2); INSERT INTO invoices VALUES (1, 1, 1), (2, 2, 1), (3, 1, 2), (4, NULL, 1)",
 	})
 	applyRule := func(rule string) testcluster.Result {
