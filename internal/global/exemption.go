@@ -35,7 +35,7 @@ BEGIN
     IF ` + isDeletingSQL + ` AND cellshift.has_import() THEN
         BEGIN
             is_action := (@is_action@) IS TRUE;
-            IF is_action OR cellshift.get_writer_scope() IN ('global', 'tentative') THEN
+            IF is_action OR cellshift.get_writer_scope() IN ('global', 'tentative') IS TRUE AND cellshift.can_skip_trigger_writes() THEN
                 tenant_key := CASE WHEN TG_OP = 'INSERT' THEN @new_tenant@ WHEN is_action OR TG_OP = 'DELETE' OR @old_tenant@ = @new_tenant@ THEN @old_tenant@ END;
             END IF;
         EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception THEN

@@ -73,6 +73,8 @@ type replicator struct {
 	observedCycle int64
 	// hasClearFlag is true if this session has cleared cellshift.global_reinsertion_flag, and has not set it since.
 	hasClearFlag bool
+	// hasFailedDeletion is true from an error that a skipped write to an exempt copy can have caused, until the next synchronization.
+	hasFailedDeletion bool
 	// hasOrigin is true if this session has reserved a replication origin.
 	hasOrigin     bool
 	originRetryAt time.Time
@@ -168,13 +170,14 @@ func (worker *replicator) followHome(ctx context.Context) (err error) {
 	return pg.RunOnPrimary(ctx, worker.Home.DSN, worker.home, func(ctx context.Context, _ pg.Identity) error {
 		for {
 			if err := worker.synchronize(ctx); err != nil {
+				worker.hasFailedDeletion = worker.hasFailedDeletion || isTriggerError(err)
 				return errors.Join(err, worker.acknowledgeBlockingReinsertion(ctx, err))
 			}
 			if worker.failureCount > 0 {
 				if _, err := worker.replica.Exec(ctx, getLockTimeoutSQL(0)); err != nil {
 					return err
 				}
-				worker.failureCount = 0
+				worker.failureCount, worker.hasFailedDeletion = 0, false
 			}
 			if err := worker.waitForChange(ctx); err != nil {
 				return err

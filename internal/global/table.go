@@ -67,7 +67,7 @@ const listTablesSQL = `
 			FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
 		coalesce(cellshift.get_global_signature(relation), ''), signature, prefers_home,
 		EXISTS (SELECT FROM cellshift.global_modification m WHERE m.relation = t.relation), id::text, coalesce(home_id::text, ''), is_created, relowner,
-		EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (ARRAY(SELECT cellshift.list_members(relation))) AND tgtype & 8 <> 0 AND NOT tgisinternal AND tgname NOT ILIKE 'cellshift%')
+		EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (ARRAY(SELECT cellshift.list_members(relation))) AND tgtype & 8 <> 0 AND NOT tgisinternal AND (SELECT pronamespace <> 'cellshift'::regnamespace FROM pg_proc WHERE pg_proc.oid = tgfoid))
 	FROM cellshift.global_table t JOIN pg_class c ON c.oid = relation ORDER BY 2`
 
 func listCellTables(ctx context.Context, querier pg.Querier) ([]*cellTable, error) {

@@ -3,12 +3,14 @@ package global
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/sliceutil"
@@ -65,7 +67,7 @@ func (batch *batch) tryInsertRows(ctx context.Context, table *table, rows []rowT
 }
 
 func (batch *batch) runReferentialActions(ctx context.Context, tables []*table, repeatsStatements bool) error {
-	if _, err := batch.replica.Exec(ctx, "SELECT "+markDeletionSQL); err != nil {
+	if _, err := batch.replica.Exec(ctx, "SELECT "+markDeletionSQL+", CASE WHEN $1 THEN set_config('cellshift.skips_trigger_writes', 'false', true) END", batch.hasFailedDeletion); err != nil {
 		return err
 	}
 	var firstDeletions, laterDeletions []deletion
@@ -91,6 +93,12 @@ func (batch *batch) runReferentialActions(ctx context.Context, tables []*table, 
 		}
 	}
 	return batch.deleteRows(ctx, firstDeletions)
+}
+
+// isTriggerError reports whether err can be an application's trigger's response to the rows that it finds.
+func isTriggerError(err error) bool {
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && !pgerrcode.IsTransactionRollback(serverError.Code) && !pgerrcode.IsOperatorIntervention(serverError.Code) && serverError.Code != pgerrcode.LockNotAvailable
 }
 
 // repeatStatements runs deletions in the home's order. After each statement it inserts the next row with each key, which a later one's trigger can reference.

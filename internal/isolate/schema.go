@@ -20,7 +20,7 @@ import (
 var (
 	versionPattern = regexp.MustCompile(`\(PostgreSQL\) (\d+)`)
 	// fenceEntryPattern matches the archive entries of Cellshift's triggers and of the policies that call it, which are outside its schema.
-	fenceEntryPattern = regexp.MustCompile(`(?m)^\d+; \d+ \d+ ((EVENT TRIGGER -|TRIGGER .*|COMMENT .*TRIGGER) [cC]ellshift_|POLICY .* cellshift_hide_).*$`)
+	fenceEntryPattern = regexp.MustCompile(`(?m)^\d+; \d+ \d+ ((EVENT TRIGGER -|TRIGGER .*|COMMENT .*TRIGGER) (!|.?~)?[cC]ellshift_|POLICY .* cellshift_hide_).*$`)
 	// lateEntryPattern matches the entries of check constraints that are NOT VALID, and the comments that can be theirs.
 	lateEntryPattern = regexp.MustCompile(`(?m)^\d+; \d+ \d+ (CHECK CONSTRAINT|COMMENT .* CONSTRAINT) .*$`)
 	errorLinePattern = regexp.MustCompile(`(?m)^pg_restore: error: .*$`)

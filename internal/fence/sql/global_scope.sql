@@ -54,8 +54,8 @@ BEGIN
     RETURN scope COLLATE "C" IN ('global', 'tentative', 'any', 'tenant ' || tenant_key);
 END $$;
 
--- The names of the tables that a function, or one that it calls, reads or writes, as far as their source shows.
-CREATE OR REPLACE FUNCTION cellshift.list_named_tables(function_oid oid) RETURNS TABLE (table_name name, is_written boolean)
+-- The source of a function and of those that it calls, without line comments.
+CREATE OR REPLACE FUNCTION cellshift.list_called_sources(function_oid oid) RETURNS SETOF text
 LANGUAGE plpgsql STABLE SET jit = off SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     RETURN QUERY WITH RECURSIVE called(source) AS (
@@ -65,7 +65,27 @@ BEGIN
             LATERAL (SELECT oid, prosrc FROM pg_proc WHERE proname = coalesce(parts[1], lower(parts[2]))::name
                 AND pronamespace <> ALL ('{pg_catalog, cellshift}'::regnamespace[]) OFFSET 0) AS functions
     )
-    SELECT coalesce(parts[2], lower(parts[3]))::name, parts[1] IS NOT NULL FROM called, regexp_matches(regexp_replace(source COLLATE "default", E'--[^\n]*', '', 'g'),
+    SELECT regexp_replace(source COLLATE "default", E'--[^\n]*', '', 'g') FROM called;
+END $$;
+
+-- False if a global table's deletion trigger may depend on the result of its own write. An exempt copy then takes those writes, and is verified again.
+-- The setting keeps the answer for the transaction. The replicator assigns it after a failure.
+CREATE OR REPLACE FUNCTION cellshift.can_skip_trigger_writes() RETURNS boolean
+LANGUAGE plpgsql SET jit = off AS $$
+BEGIN
+    RETURN coalesce(nullif(current_setting('cellshift.skips_trigger_writes', true), ''), set_config('cellshift.skips_trigger_writes', (NOT EXISTS (
+        SELECT FROM cellshift.global_table, cellshift.list_members(relation) AS member,
+            LATERAL (SELECT tgfoid FROM pg_trigger WHERE tgrelid = member AND tgtype & 8 <> 0 AND NOT tgisinternal
+                AND (SELECT pronamespace <> 'cellshift'::regnamespace FROM pg_proc WHERE pg_proc.oid = tgfoid) OFFSET 0) AS triggers,
+            cellshift.list_called_sources(tgfoid) AS source
+        WHERE source ~* E'\\m(returning|found|row_count|strict|currval|lastval|while|exit)\\M'))::text, true));
+END $$;
+
+-- The names of the tables that a function, or one that it calls, reads or writes, as far as their source shows.
+CREATE OR REPLACE FUNCTION cellshift.list_named_tables(function_oid oid) RETURNS TABLE (table_name name, is_written boolean)
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY SELECT coalesce(parts[2], lower(parts[3]))::name, parts[1] IS NOT NULL FROM cellshift.list_called_sources(function_oid) AS source, regexp_matches(source,
         E'\\m(?:(update|delete\\s+from|(?:insert|merge)\\s+into)|from|join|using)\\s+(?:only\\s+)?(?:(?:"[^"]+"|\\w+)[.])?(?:"([^"]+)"|(\\w+))', 'gi') AS parts;
 END $$;
 
