@@ -1,0 +1,13 @@
+# Regressions of the scopes of global deletions
+
+- Found by: the independent check of that fix.
+
+| Symptom | Cause | Fix | Test in `sharing/` |
+|---|---|---|---|
+| `--on-collision isolate` failed in `pg_restore`. | Its filter did not know the new triggers' names. | It does. | `isolate-fails-with-global-table-triggers` |
+| A replica stopped with a NULL in a child row. | The exempt copy skipped the parent's `INSERT`, so `RETURNING` yielded nothing. | Nothing is skipped if a deletion trigger's source uses a write's result or has an open loop, or when the replicator repeats a failed batch. | `skipped-trigger-write-stops-global-replica`, `skipped-trigger-write-is-read-back` |
+
+Wrong guess: that such a trigger would succeed once a round had removed the rows that it reads.
+
+Still open: each deletion with such a trigger repeats the copy's verification (`returning-trigger-of-global-deletion-repeats-verification`, marked as expected to fail).
+Undoing its writes afterwards would need their old rows, and those of their cascades. The home cannot repeat a client's transaction, so a trigger that finds its own row with a query can fail there while a copy is exempt.
