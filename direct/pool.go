@@ -19,6 +19,8 @@ type cellPool struct {
 	*pgxpool.Pool
 	// startTime is in microseconds, and zero before the first connection.
 	startTime, restartCount atomic.Int64
+	// isReadCommittedDefault is true if the last new connection had that default_transaction_isolation.
+	isReadCommittedDefault atomic.Bool
 }
 
 func newCellPool(settings string, identity fence.CellIdentity) (*cellPool, error) {
@@ -50,11 +52,19 @@ func checkIdentity(ctx context.Context, conn *pgconn.PgConn, identity fence.Cell
 	})
 }
 
+// usesTransactionSnapshot reports whether level, which is empty for the default, is REPEATABLE READ or SERIALIZABLE.
+func (pool *cellPool) usesTransactionSnapshot(level pgx.TxIsoLevel) bool {
+	return level == pgx.RepeatableRead || level == pgx.Serializable || level == "" && !pool.isReadCommittedDefault.Load()
+}
+
 func (pool *cellPool) recordStartTime(ctx context.Context, conn *pgx.Conn) error {
 	var startTime time.Time
-	if err := conn.QueryRow(ctx, "SELECT pg_catalog.pg_postmaster_start_time()", pgx.QueryExecModeExec).Scan(&startTime); err != nil {
+	var defaultLevel pgx.TxIsoLevel
+	if err := conn.QueryRow(ctx, "SELECT pg_catalog.pg_postmaster_start_time(), pg_catalog.current_setting('default_transaction_isolation')",
+		pgx.QueryExecModeExec).Scan(&startTime, &defaultLevel); err != nil {
 		return err
 	}
+	pool.isReadCommittedDefault.Store(defaultLevel == pgx.ReadCommitted)
 	// The count rises first, so that no concurrent connection finds the new time beside the old count.
 	if previous := pool.startTime.Load(); previous != 0 && previous != startTime.UnixMicro() {
 		pool.restartCount.Add(1)

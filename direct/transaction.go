@@ -102,6 +102,12 @@ func (client *Client) beginTransaction(ctx context.Context, current route, optio
 func (client *Client) runAttempt(ctx context.Context, current route, options pgx.TxOptions, work func(pgx.Tx) error) (isRetryable bool, err error) {
 	check := "SELECT cellshift.check_owner(" + pg.QuoteLiteral(current.tenant) + ")"
 	options.BeginQuery, options.CommitQuery = formatBegin(options)+"; "+check, check+"; COMMIT"
+	isCheckSeparate := current.pool.usesTransactionSnapshot(options.IsoLevel)
+	if isCheckSeparate {
+		// The check would take the transaction's snapshot, which must follow a LOCK of work. Both transactions have the same start time.
+		options.BeginQuery = "BEGIN ISOLATION LEVEL READ COMMITTED; " + check + "; COMMIT; " + formatBegin(options) +
+			"; SET LOCAL cellshift.checked_tenant = " + pg.QuoteLiteral(current.tenant)
+	}
 	tx, err := client.beginTransaction(ctx, current, options)
 	if err != nil {
 		return IsRefused(err) || isUnavailable(err), err
@@ -119,6 +125,12 @@ func (client *Client) runAttempt(ctx context.Context, current route, options pgx
 		return true, err
 	}
 	// An error such as "no rows" or a unique violation can be the result of the old cell's rows.
+	if isCheckSeparate && !errors.As(err, new(*pgconn.PgError)) {
+		// This transaction has delayed no revert, after which a check in a later one would pass.
+		if _, checkError := tx.Exec(ctx, check); IsRefused(checkError) {
+			return true, checkError
+		}
+	}
 	if errors.Is(tx.Rollback(ctx), pgx.ErrTxClosed) {
 		return false, err // work has ended the transaction itself, and may have committed.
 	}
