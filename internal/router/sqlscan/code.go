@@ -122,6 +122,7 @@ func startsWithKnownCommand(tokens lexer) bool {
 
 // scanCodeBlock inspects the string arguments of DO. A block is atomic unless it has COMMIT, ROLLBACK or CALL.
 func (s *Statement) scanCodeBlock(arguments lexer) {
+	hasOtherLanguage := !isPLpgSQLBlock(arguments)
 	for argument := arguments.readToken(); argument.kind != tokenEnd; argument = arguments.readToken() {
 		if !argument.isString() {
 			continue
@@ -130,9 +131,10 @@ func (s *Statement) scanCodeBlock(arguments lexer) {
 		s.scanCode(code)
 		// The block's calls are conditional, and its parameters are not those of the statement.
 		s.Flags |= FlagConditional
-		// Searching the raw text also covers other languages. A false match costs only time.
+		// Searching the raw text also covers other languages.
 		lowercase := strings.ToLower(code)
-		if containsAny(lowercase, "commit", "rollback", "call") {
+		// The meaning of a backslash depends on a setting, and decodeValue leaves most escapes.
+		if containsAny(lowercase, "commit", "rollback", "call") && (hasOtherLanguage || strings.Contains(code, `\`) || hasTransactionControl(code)) {
 			s.Kind = KindStandalone
 		}
 		if containsAny(lowercase, "temp", "listen", "advisory", "prepare", "hold", "create") {
@@ -148,6 +150,35 @@ func (s *Statement) scanCodeBlock(arguments lexer) {
 			s.CustomSettings = AppendSettingNames(s.CustomSettings, lowercase)
 		}
 	}
+}
+
+// isPLpgSQLBlock reports whether the arguments of DO are one string, and at most that language.
+func isPLpgSQLBlock(arguments lexer) bool {
+	otherCount := 0
+	for argument := arguments.readToken(); argument.kind != tokenEnd; argument = arguments.readToken() {
+		if value, _ := argument.decodeValue(); value != "language" && value != "plpgsql" {
+			otherCount++
+		}
+	}
+	return otherCount == 1
+}
+
+// hasTransactionControl reports whether code in PL/pgSQL has the word COMMIT, ROLLBACK or CALL outside its comments and constants.
+func hasTransactionControl(code string) bool {
+	for offset := 0; offset < len(code); {
+		tokens := lexer{sql: code, offset: offset}
+		for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+			if current.isAnyWord("commit", "rollback", "call") {
+				return true
+			}
+			// A nested DO can commit.
+			if current.isWord("do") && !tokens.peekToken().isAnyWord("update", "nothing") {
+				return true
+			}
+		}
+		offset = tokens.offset + 1
+	}
+	return false
 }
 
 func containsAny(text string, substrings ...string) bool {
