@@ -89,6 +89,9 @@ func (k *stateKeeper) recordSessionState(effects sqlscan.Flags, customSettings [
 	if err == nil && k.isPinned {
 		err = k.backend.PrepareSequenceState(k.isSequenceReader())
 	}
+	if err == nil && k.isPinned {
+		err = k.backend.EvictPrepared()
+	}
 	// EXECUTE and cursors can change settings while the session is pinned.
 	if err == nil && (effects.Has(sqlscan.FlagChangesSettings) || wasPinned && !k.isPinned) {
 		var settings *pool.Settings
