@@ -63,12 +63,12 @@ func (e *exchange) confirmStandbyResults() error {
 	return addHint(newFatalError(pgerrcode.SerializationFailure, "the primary did not confirm the results of a standby"), "Reconnect and retry the transaction.")
 }
 
-// refuseStandbyLock keeps a statement that can take an advisory lock off a standby, whose locks exclude no session of the primary.
+// refuseStandbyLock keeps a statement that can take an advisory lock or pin its session off a standby, whose locks exclude no session of the primary.
 func (e *exchange) refuseStandbyLock() error {
 	if e.round.isReplayable {
 		return e.scheduleRetry(retry{reason: retryOnPrimary})
 	}
 	e.avoidsStandbys = true
-	return e.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the statement can take an advisory lock, and its transaction runs on a standby"),
+	return e.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the statement can take an advisory lock or create session state, and its transaction runs on a standby"),
 		"Retry the transaction. This session now uses the primary."))
 }

@@ -129,7 +129,7 @@ func (tr *translator) checkStatement(info *sqlscan.Statement) error {
 		failure := newError(pgerrcode.ObjectNotInPrerequisiteState, "the session has returned to tenant %q, which is on another cell than its state", tr.remoteTenant.Key)
 		return tr.failStatement(addHint(failure, "Release that state first, or run DISCARD ALL."))
 	case mayPin && tr.standby != nil:
-		return tr.failStatement(newError(pgerrcode.ReadOnlySQLTransaction, "cannot create session state in a transaction that runs on a standby"))
+		return tr.refuseStandbyLock()
 	}
 	tr.transaction.effects |= info.Flags
 	tr.tenants.addCustomSettings(info.CustomSettings)
