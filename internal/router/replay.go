@@ -57,14 +57,13 @@ type recordedRequest struct {
 	results uint64
 }
 
-// startRecording begins the history's entry for a request, and a new history if the request can begin a transaction.
+// startRecording begins the history's entry for a request, and a new history if its transaction has accessed no data.
 func (s *session) startRecording() {
 	t := &s.transaction
-	if t.tenant != nil && t.tenant.GetRoute().NextCell == "" && s.history == nil {
-		return
-	}
 	if s.history == nil {
-		if t.isExplicit || t.isStarted || len(t.prelude) > 0 {
+		// Until its first query, a transaction can name another tenant.
+		keepsResidentTenant := !t.isExplicit && t.tenant != nil && t.tenant == s.tenants.startupTenant && t.tenant.GetRoute().NextCell == ""
+		if keepsResidentTenant || t.isStarted || !t.isExplicit && len(t.prelude) > 0 || s.backend != nil && !s.isSynchronized {
 			return
 		}
 		s.history = &history{start: *t}
