@@ -114,6 +114,11 @@ func (a *attacher) tryAttach(info *sqlscan.Statement) error {
 		}
 	}
 	group.Catalog.Refresh()
+	if a.wait.needsNewBackend {
+		if err := a.attachOwnBackend(server, route); err != nil || a.backend != nil {
+			return err
+		}
+	}
 	backend, err := a.acquireBackend(server, standby, route)
 	if err != nil {
 		return err
@@ -132,6 +137,12 @@ func (a *attacher) tryAttach(info *sqlscan.Statement) error {
 	}
 	if backend.NeedsHandOver() {
 		a.state.lastTenant = pinningTenant{}
+	}
+	if backend, err = a.reopenIfChanged(backend); errors.Is(err, pool.ErrHandOverRefused) {
+		a.wait.recordRefusedBackend()
+		return nil
+	} else if err != nil {
+		return a.retryUnavailable(group, standby, route, err)
 	}
 	a.isSynchronized = true
 	switch err := a.startHandOver(backend, standby != nil); {
@@ -162,7 +173,11 @@ func (a *attacher) prepareBackend(backend *pool.Backend) error {
 
 // attachOwnBackend records the state of the client's last backend. It keeps that attached if the request can or must run on it.
 func (a *attacher) attachOwnBackend(server *pool.Server, route *routes.Route) error {
-	if err := a.state.settleLease(server.Pool); err != nil || a.backend == nil {
+	next := server.Pool
+	if a.wait.needsNewBackend {
+		next = nil
+	}
+	if err := a.state.settleLease(next); err != nil || a.backend == nil {
 		return err
 	}
 	switch isSameCell := a.group == server.GetGroup(); {
@@ -171,7 +186,7 @@ func (a *attacher) attachOwnBackend(server *pool.Server, route *routes.Route) er
 	case a.isPinned:
 		// A retry would have to give the backend up.
 		a.route, a.round.isReplayable = route, false
-	case a.backend.CanServe(server) && !a.backend.IsStandby:
+	case a.backend.CanServe(server) && !a.backend.IsStandby && !a.wait.needsNewBackend:
 		a.route = route
 	default:
 		a.state.releaseBackend(true)

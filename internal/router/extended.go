@@ -78,6 +78,7 @@ func (tr *translator) attachForDescription(target *statement) error {
 			return err
 		}
 	}
+	tr.recordNullableSettings(target.info, target.SQL)
 	return tr.attacher.attachBackend(target.info)
 }
 

@@ -281,6 +281,9 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 	case r.round.isReplayable && r.standby != nil && failure.Code != pgerrcode.QueryCanceled:
 		r.round.retry = retry{reason: retryOnPrimary}
 		return nil
+	case r.round.isReplayable && !r.wait.needsNewBackend && isTempBuffersRefusal(failure):
+		r.round.retry = retry{reason: retryOnNewBackend}
+		return nil
 	case isRefusal && r.round.isReplayable && r.isWorthRetrying(refusal):
 		r.round.retry = retry{
 			reason: retryRefused, route: r.route, cell: r.group.Address.Name,

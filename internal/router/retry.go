@@ -21,6 +21,7 @@ const (
 	retryUnavailable       retryReason = "unavailable"
 	retryOnPrimary         retryReason = "standby"
 	retryOnOtherBackend    retryReason = "hand_over"
+	retryOnNewBackend      retryReason = "process_state"
 	retryWithFullCheck     retryReason = "admission"
 	retryWithSequenceReset retryReason = "sequence_state"
 	retryWithTenantReset   retryReason = "session_tenant"

@@ -62,6 +62,7 @@ func (s *tenantSelector) setTenant(info *sqlscan.Statement) error {
 
 // resolveTenant applies what a statement says about its tenant, and fails it if it needs one.
 func (s *tenantSelector) resolveTenant(info *sqlscan.Statement, sql string, parameters boundParameters, isLate bool) error {
+	s.recordNullableSettings(info, sql)
 	if err := s.applyTenantComment(info, isLate); err != nil {
 		return err
 	}

@@ -44,6 +44,8 @@ type waitState struct {
 	needsPrimary bool
 	// needsSeparateHandOver gives a hand-over its own round trip, so that its error can be reported.
 	needsSeparateHandOver bool
+	// needsNewBackend means that the request has failed because of state of a used server process.
+	needsNewBackend bool
 	// refusedBackendCount counts the hand-overs that have failed, since firstRefusal.
 	refusedBackendCount int
 	firstRefusal        time.Time
@@ -95,6 +97,10 @@ func (w *waitState) waitBeforeRetry(failed retry) {
 	retryCount.WithLabelValues(string(failed.reason)).Inc()
 	if failed.reason == retryOnPrimary {
 		w.needsPrimary = true
+		return
+	}
+	if failed.reason == retryOnNewBackend {
+		w.needsNewBackend = true
 		return
 	}
 	if failed.reason == retryOnOtherBackend || failed.reason == retryWithFullCheck || failed.reason == retryWithSequenceReset || failed.reason == retryWithTenantReset {

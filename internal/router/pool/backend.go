@@ -74,6 +74,7 @@ type Backend struct {
 	tenantAssignment   tenantAssignment
 	sequences          sequenceState
 	dates              dateState
+	defined            definedSettings
 	handOver           handOver
 	// mayHaveProcedureLock is false while no client holds the backend.
 	mayHaveProcedureLock bool

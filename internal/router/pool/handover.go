@@ -156,6 +156,7 @@ func (b *Backend) ReadHandOver() error {
 	if progress.nextFingerprint.checks != nil {
 		b.fingerprint = progress.nextFingerprint
 	}
+	b.defined.clientNames = b.lease.client.getDefinedNames()
 	b.sequences.isInherited, b.dates = b.sequences.mayKeep, dateState{}
 	b.settings, b.Notifications, b.needsHandOver, b.tenantAssignment = progress.settings, nil, false, tenantAssignment{}
 	return nil

@@ -19,6 +19,8 @@ type Client struct {
 	lease        *lease
 	isRecalled   atomic.Bool
 	hasLostState atomic.Bool
+	// definedNames are custom settings that the client is known to have assigned at some time. It is nil before getDefinedNames.
+	definedNames *SettingNames
 }
 
 type leaseState uint8

@@ -47,6 +47,8 @@ type groupKey struct {
 // Manager creates groups on demand, and closes those of cells whose address is obsolete.
 type Manager struct {
 	SettingNames SettingNames
+	// NullableSettingNames are the results of sqlscan.ListNullableSettings for the clients' statements.
+	NullableSettingNames SettingNames
 
 	ctx    context.Context
 	routes *routes.Cache

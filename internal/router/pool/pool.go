@@ -37,6 +37,8 @@ type Pool struct {
 	serverStart serverStart
 	host        *host
 	login       loginStatus
+	// loginNames are custom settings that a new backend is known to have.
+	loginNames SettingNames
 	// hasDialed is set by each attempt to open a backend.
 	hasDialed atomic.Bool
 
@@ -334,6 +336,7 @@ func (p *Pool) closeBackends() {
 func (p *Pool) replaceBackends() {
 	p.mutex.Lock()
 	p.generation++
+	p.loginNames.names.Store(nil)
 	p.mutex.Unlock()
 	p.closeIdle(0)
 }

@@ -2,6 +2,7 @@ package sqlscan
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -123,6 +124,45 @@ func (s *Statement) scanCurrentSetting(arguments lexer) {
 	if name := readOperand(&arguments); !name.IsComputed {
 		s.ReadSettings = AppendSettingNames(s.ReadSettings, name.Text)
 	}
+}
+
+// ListNullableSettings returns the application's custom settings that code reads with missing_ok, and so can find to be NULL.
+// It omits a read in NULLIF or COALESCE with an empty string, whose result is the same for both values.
+func ListNullableSettings(code string, hasBackslashEscapes bool) (names []string) {
+	for offset := 0; offset < len(code); {
+		tokens := lexer{sql: code, offset: offset, hasBackslashEscapes: hasBackslashEscapes}
+		var function token
+		for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+			if !current.isName() || !tokens.peekToken().isSymbol('(') {
+				continue
+			}
+			if name, _ := current.decodeValue(); name == "current_setting" {
+				names = AppendSettingNames(names, readNullableSetting(tokens, function.isAnyWord("nullif", "coalesce")))
+			}
+			function = current
+		}
+		offset = tokens.offset + 1
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "cellshift.") })
+}
+
+// readNullableSetting returns the name in the arguments of one call for ListNullableSettings, or "". isWrapped means that the call follows NULLIF or COALESCE.
+func readNullableSetting(arguments lexer, isWrapped bool) string {
+	depth := arguments.depth
+	arguments.readToken()
+	name := readOperand(&arguments)
+	if name.IsComputed || arguments.depth == depth {
+		return ""
+	}
+	if isMissingOK := readOperand(&arguments); !isMissingOK.IsComputed && isMissingOK.Text == "false" {
+		return ""
+	}
+	if isWrapped && arguments.readToken().isSymbol(',') {
+		if other := readOperand(&arguments); !other.IsComputed && other.Parameter == 0 && other.Text == "" {
+			return ""
+		}
+	}
+	return name.Text
 }
 
 // readSettingName consumes the subject of SET or RESET.

@@ -120,3 +120,9 @@ func FuzzAppendStatements(f *testing.F) {
 		}
 	})
 }
+
+func TestListNullableSettings(t *testing.T) {
+	require.Equal(t, []string{"a.bare", "a.fallback", "a.value"}, ListNullableSettings(`SELECT current_setting('a.required'), current_setting('a.strict', false),
+		pg_catalog.current_setting('A.bare', true), current_setting('cellshift.tenant', true), NULLIF(current_setting('a.wrapped'::text, true), ''::text);
+		SELECT coalesce(current_setting('a.fallback', true), path), coalesce(current_setting('a.empty', true), ''), ROW(current_setting('a.value', true), '')`, false))
+}
