@@ -32,6 +32,10 @@ func (a *attacher) attachBackend(info *sqlscan.Statement) error {
 	if a.backend != nil {
 		return nil
 	}
+	if t := &a.transaction; t.isFailed && t.replayFailure != nil && info != nil && info.Kind == sqlscan.KindSetup {
+		// A framework reports the error of its ROLLBACK TO instead of the one that its application would retry.
+		return a.failStatement(t.replayFailure)
+	}
 	if a.transaction.isFailed && (len(a.transaction.prelude) == 0 || a.transaction.isBeginFailed) {
 		return a.requireUsableTransaction()
 	}

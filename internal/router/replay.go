@@ -162,7 +162,7 @@ func (s *session) replayTransaction() error {
 	s.state.abandonBackend()
 	s.portals.removeAll()
 	// Without its prelude, the transaction accepts only a rollback as a whole.
-	failed.prelude = nil
+	failed.prelude, failed.replayFailure = nil, failedRound.failure
 	s.transaction, s.round, s.statements, s.client.Output = failed, failedRound, failedStatements, append(s.client.Output[:0], failedOutput...)
 	return nil
 }

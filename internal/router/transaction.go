@@ -1,6 +1,8 @@
 package router
 
 import (
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
@@ -39,6 +41,8 @@ type transaction struct {
 	guard         guardState
 	// isCommitFailed means that the guard before COMMIT has failed.
 	isCommitFailed bool
+	// replayFailure is the error of a transaction whose replay has failed, or nil.
+	replayFailure *pgconn.PgError
 
 	// prelude holds BEGIN and the statements that followed it, as long as none has accessed data.
 	prelude []*pool.Statement
