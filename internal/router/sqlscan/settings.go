@@ -58,6 +58,8 @@ func (s *Statement) scanTenantComment(comments string) {
 
 // readOperand consumes one argument, and the comma or parenthesis after it.
 func readOperand(tokens *lexer) Operand {
+	// maxDepth bounds the recursion.
+	const maxDepth = 32
 	depth := tokens.depth
 	isEnd := func(current token) bool {
 		return current.kind == tokenEnd || tokens.depth < depth || tokens.depth == depth && current.isSymbol(',')
@@ -67,6 +69,13 @@ func readOperand(tokens *lexer) Operand {
 	switch {
 	case isEnd(first):
 		return Operand{IsComputed: true}
+	case depth < maxDepth && (first.isSymbol('(') || first.isWord("cast") && tokens.peekToken().isSymbol('(')):
+		if first.isWord("cast") {
+			tokens.readToken()
+		}
+		operand = readOperand(tokens)
+		// Only a row has a comma here.
+		operand.IsComputed = operand.IsComputed || tokens.depth != depth
 	case first.isSymbol('$') && tokens.peekToken().kind == tokenNumber:
 		operand.Parameter, _ = strconv.Atoi(tokens.readToken().text) // 0 is rejected below.
 		operand.IsComputed = operand.Parameter == 0
@@ -76,13 +85,15 @@ func readOperand(tokens *lexer) Operand {
 	}
 	previous := first
 	for current := tokens.readToken(); !isEnd(current); previous, current = current, tokens.readToken() {
-		operand.IsComputed = operand.IsComputed || !current.isSymbol(':') && (!previous.isSymbol(':') || !current.isName())
-		if name, _ := current.decodeValue(); current.isName() && !operand.IsComputed {
+		operand.IsComputed = operand.IsComputed || !precedesCastType(current) && (!precedesCastType(previous) || !current.isName())
+		if name, _ := current.decodeValue(); current.isName() && !precedesCastType(current) && !operand.IsComputed {
 			operand.Casts = append(operand.Casts, name)
 		}
 	}
 	return operand
 }
+
+func precedesCastType(current token) bool { return current.isSymbol(':') || current.isWord("as") }
 
 // scanSetConfig inspects the argument list of a call of set_config.
 func (s *Statement) scanSetConfig(arguments lexer) {

@@ -1,6 +1,7 @@
 package sqlscan
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -125,4 +126,19 @@ func TestListNullableSettings(t *testing.T) {
 	require.Equal(t, []string{"a.bare", "a.fallback", "a.value"}, ListNullableSettings(`SELECT current_setting('a.required'), current_setting('a.strict', false),
 		pg_catalog.current_setting('A.bare', true), current_setting('cellshift.tenant', true), NULLIF(current_setting('a.wrapped'::text, true), ''::text);
 		SELECT coalesce(current_setting('a.fallback', true), path), coalesce(current_setting('a.empty', true), ''), ROW(current_setting('a.value', true), '')`, false))
+}
+
+func TestReadOperand(t *testing.T) {
+	for sql, expected := range map[string]Operand{
+		"('1')":                       {Text: "1"},
+		"(('1'::int4))::text":         {Text: "1", Casts: []string{"int4", "text"}},
+		"CAST(($2) AS varchar)::text": {Parameter: 2, Casts: []string{"varchar", "text"}},
+	} {
+		require.Equal(t, expected, readOperand(&lexer{sql: sql + ", true)", depth: 1}), sql)
+	}
+	for _, sql := range []string{"()", "('1', '2')", "(SELECT 1)", "('1') || '2'", "CAST('12' AS varchar(1))", "CAST(1 + 1 AS text)", strings.Repeat("(", 99) + "1" + strings.Repeat(")", 99)} {
+		tokens := lexer{sql: sql + ", true)", depth: 1}
+		require.True(t, readOperand(&tokens).IsComputed, sql)
+		require.Equal(t, Operand{Text: "true"}, readOperand(&tokens), sql)
+	}
 }
