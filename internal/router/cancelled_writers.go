@@ -34,7 +34,7 @@ func (r responseReader) precedesCommit(current *expectation) bool {
 func (s *session) isCancelledWriter(lost *backendError) bool {
 	t := &s.transaction
 	return lost.precedesCommit && pg.HasCode(lost.cause, pgerrcode.AdminShutdown) && !s.round.hasStandbyBarrier &&
-		s.mayCancelWriter(cmp.Or(t.timing.start, time.Now())) && t.timing.hasAccessedData
+		(s.mayCancelWriter(cmp.Or(t.timing.start, time.Now())) && t.timing.hasAccessedData || t.isStarted && s.router.routes.HasMove(s.group.Address.Name))
 }
 
 func (e *exchange) mayCancelWriter(start time.Time) bool {

@@ -86,10 +86,11 @@ func (s *session) handleLostBackend(err error) error {
 	case s.round.isReplayable && (!s.transaction.isStarted || endedBeforeGuard):
 		s.round.retry = retry{reason: retryUnavailable, route: s.route, cell: s.group.Address.Name, cause: lost.cause}
 	default:
-		if s.round.mayCommit {
+		isOutcomeUnknown := s.round.mayCommit && !lost.precedesCommit
+		if isOutcomeUnknown {
 			unknownOutcomes.Inc()
 		}
-		return newLostBackendError(lost.cause, s.round.mayCommit)
+		return newLostBackendError(lost.cause, isOutcomeUnknown)
 	}
 	return nil
 }

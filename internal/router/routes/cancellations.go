@@ -14,6 +14,18 @@ func (c *Cache) MayCancelWriter(cell domain.CellName, start time.Time) bool {
 	return start.Before((*c.cancellationEnds.Load())[cell])
 }
 
+// HasMove reports whether cell is the source or the target of a move, which announces no cancellation before its cutover. It reads every route.
+func (c *Cache) HasMove(cell domain.CellName) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, tenant := range c.tenants {
+		if route := tenant.GetRoute(); route.NextCell == cell || route.NextCell != "" && route.Cell == cell {
+			return true
+		}
+	}
+	return false
+}
+
 // recordCancellation requires the cache's mutex.
 func (c *Cache) recordCancellation(route *cellshiftv1.Route) {
 	hold, cell := route.GetLongTransactionHold(), domain.CellName(route.GetCell())
