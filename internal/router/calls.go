@@ -37,6 +37,10 @@ func (tr *translator) admitCalls(info *sqlscan.Statement, sql string, arguments 
 	if tr.standby != nil && (effects.Flags | info.Flags).Has(sqlscan.FlagTakesAdvisoryLock) {
 		return tr.refuseStandbyLock()
 	}
+	// A transaction block on a standby is READ ONLY, so the primary would refuse its write too.
+	if tr.standby != nil && effects.MayHideWrite && !tr.transaction.isExplicit {
+		return tr.scheduleRetry(retry{reason: retryOnPrimary, cell: tr.group.Address.Name})
+	}
 	if effects.ReadsSequenceState || info.Flags.Has(sqlscan.FlagReadsSequenceState) {
 		if err := tr.state.admitSequenceRead(); err != nil {
 			return err
