@@ -25,6 +25,10 @@ const (
 
 var sequenceReadPattern = regexp.MustCompile(`(?i)\b(currval|lastval)\b`)
 
+// hiddenWritePattern matches code that can catch a standby's refusal of a write, or call code that no text shows.
+var hiddenWritePattern = regexp.MustCompile(
+	`(?i)\b(others|sqlstate|read_only_sql_transaction|invalid_transaction_state|feature_not_supported|object_not_in_prerequisite_state|execute)\b`)
+
 // rowSourcePattern matches code that can take the name of a setting from a row, which no argument or constant shows.
 var rowSourcePattern = regexp.MustCompile(`(?i)\b(from|fetch|table)\b`)
 
@@ -36,6 +40,8 @@ type codeSummary struct {
 	listedNames, customNames []string
 	callEffects              map[string]CallEffects
 	functionNames            map[string]bool
+	// nullableNames are the results of sqlscan.ListNullableSettings.
+	nullableNames []string
 	// readEffects and writeEffects are the results of GetImplicitEffects.
 	readEffects, writeEffects CallEffects
 	// plansHoldSettings means that an immutable function reads a setting, whose value the planner then stores in a plan.
@@ -67,6 +73,8 @@ type CallEffects struct {
 	ChangesProcess bool
 	// ReadsSequenceState includes SQL that the function does not show.
 	ReadsSequenceState bool
+	// MayHideWrite means that the call can succeed on a standby without a write that it makes on a primary.
+	MayHideWrite bool
 	// Flags is a subset of serverLocalFlags, randomFlags, FlagMayUnpin, FlagHidesSettingName, FlagComputesSettingName and FlagWritesUnfenced.
 	Flags sqlscan.Flags
 }
@@ -96,12 +104,12 @@ func (e CallEffects) Merge(other CallEffects) CallEffects {
 	return CallEffects{
 		NamePrefixes: mergeSets(e.NamePrefixes, other.NamePrefixes), ResetSettings: mergeSets(e.ResetSettings, other.ResetSettings),
 		AssignsTenant: e.AssignsTenant || other.AssignsTenant, ChangesProcess: e.ChangesProcess || other.ChangesProcess,
-		ReadsSequenceState: e.ReadsSequenceState || other.ReadsSequenceState, Flags: e.Flags | other.Flags,
+		ReadsSequenceState: e.ReadsSequenceState || other.ReadsSequenceState, MayHideWrite: e.MayHideWrite || other.MayHideWrite, Flags: e.Flags | other.Flags,
 	}
 }
 
 func (e CallEffects) isEmpty() bool {
-	return len(e.NamePrefixes) == 0 && len(e.ResetSettings) == 0 && !e.AssignsTenant && !e.ChangesProcess && !e.ReadsSequenceState && e.Flags == 0
+	return len(e.NamePrefixes) == 0 && len(e.ResetSettings) == 0 && !e.AssignsTenant && !e.ChangesProcess && !e.ReadsSequenceState && !e.MayHideWrite && e.Flags == 0
 }
 
 func mergeSets(first, second []string) []string {
@@ -165,8 +173,11 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 				scanned.Flags &^= sqlscan.FlagWritesUnfenced
 			}
 			summary.addScannedCode(scanned)
+			summary.nullableNames = mergeSets(summary.nullableNames, sqlscan.ListNullableSettings(text, false))
 			summary.hasDateConstant = summary.hasDateConstant || name != "" && dateConstantPattern.MatchString(text)
-			ownEffects[name] = ownEffects[name].Merge(newCallEffects(text, scanned))
+			effects := newCallEffects(text, scanned)
+			effects.MayHideWrite = language == "plpgsql" && row[3] != "t" && hiddenWritePattern.MatchString(text)
+			ownEffects[name] = ownEffects[name].Merge(effects)
 		default:
 			summary.risks, summary.customNames = allRisks, sqlscan.AppendSettingNames(summary.customNames, text)
 			ownEffects[name] = ownEffects[name].Merge(CallEffects{ReadsSequenceState: true, Flags: serverLocalFlags})
@@ -202,7 +213,7 @@ func (s *codeSummary) addImplicitEffects(effects CallEffects, isCalledByRead boo
 	s.readsSequenceState = s.readsSequenceState || effects.ReadsSequenceState
 	// A default or a trigger calls nextval for a write, which the fence sees.
 	// One default with random() must not make every statement depend on the seed.
-	effects = CallEffects{Flags: effects.Flags &^ (sqlscan.FlagWritesUnfenced | randomFlags), ResetSettings: effects.ResetSettings}
+	effects = CallEffects{Flags: effects.Flags &^ (sqlscan.FlagWritesUnfenced | randomFlags), ResetSettings: effects.ResetSettings, MayHideWrite: effects.MayHideWrite}
 	s.writeEffects = s.writeEffects.Merge(effects)
 	if isCalledByRead {
 		s.readEffects = s.readEffects.Merge(effects)
