@@ -86,11 +86,10 @@ func (s *session) handleLostBackend(err error) error {
 	case s.round.isReplayable && (!s.transaction.isStarted || endedBeforeGuard):
 		s.round.retry = retry{reason: retryUnavailable, route: s.route, cell: s.group.Address.Name, cause: lost.cause}
 	default:
-		isOutcomeUnknown := s.round.mayCommit && !lost.precedesCommit
-		if isOutcomeUnknown {
+		if s.round.mayCommit {
 			unknownOutcomes.Inc()
 		}
-		return newLostBackendError(lost.cause, isOutcomeUnknown)
+		return newLostBackendError(lost.cause, s.round.mayCommit)
 	}
 	return nil
 }
