@@ -104,7 +104,8 @@ func (t *transaction) adoptAdmission(backend *pool.Backend) {
 // findAdmission returns the transaction's, if that covers the least epoch that the router knows.
 func (g readGuard) findAdmission() pool.Admission {
 	t := &g.transaction
-	if t.guard.admission.MinimumEpoch < g.getMinimumEpoch() {
+	// pg_dump forbids views with this setting, and a cached guard can name one.
+	if t.guard.admission.MinimumEpoch < g.getMinimumEpoch() || g.settings.current.Values["restrict_nonsystem_relation_kind"] != "" {
 		t.guard.admission = pool.Admission{}
 	}
 	return t.guard.admission
