@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -75,6 +76,10 @@ func TestRandomChangesOfTenantEqualADirectConnection(t *testing.T) {
 	defer pg.Close(direct)
 	routed, refusalCount := f.connectClient("app@1", "work_mem", "9MB"), 0
 	for seed := range uint64(trialCount) {
+		// The timeout detects a request that hangs. One for all trials would measure the machine's speed instead.
+		var cancel context.CancelFunc
+		f.ctx, cancel = context.WithTimeout(t.Context(), testTimeout)
+		t.Cleanup(cancel)
 		random := rand.New(rand.NewPCG(seed, 0))
 		var history []string
 		for range requestCount {
