@@ -12,4 +12,7 @@
 
 **Not fixed.** A seed that its own transaction has used, and a `random()` that only a view, default or trigger calls.
 
+**Second attempt.** With the error after every seed, the open script passes and `TestLostSeedFailsOneCallOfRandom` fails: an application that seeds one transaction's `ORDER BY random()` gets 55000 at its next unrelated `random()`.
+The two clients send the same statements, so no rule separates them, and the change was dropped. Only carrying the generator's state serves both. That means recovering it from its outputs, which depends on PostgreSQL's internal generator, and repeating every draw on each new backend. It was not built.
+
 **Tests.** `documented/hand-over-loses-random-seed`, `TestLostSeedFailsOneCallOfRandom`; open: `documented/hand-over-loses-used-random-seed`.
