@@ -43,8 +43,8 @@ func CreateDatabase(ctx context.Context, source Source, target Access, tenant do
 		return "", fmt.Errorf("isolate tenant %s: %w", tenant, err)
 	}
 	defer pg.Close(template)
-	var templateName string
-	if err := template.QueryRow(ctx, `SELECT current_database()`).Scan(&templateName); err != nil {
+	templateName, err := readDatabaseName(ctx, template)
+	if err != nil {
 		return "", fmt.Errorf("isolate tenant %s: %w", tenant, err)
 	}
 	database := isolatedDatabase{
@@ -55,6 +55,23 @@ func CreateDatabase(ctx context.Context, source Source, target Access, tenant do
 		return "", fmt.Errorf("create database %s for tenant %s: %w", database.name, tenant, err)
 	}
 	return pg.ReplaceDatabase(target.AdminDSN, database.name), nil
+}
+
+// FindDatabase returns the name of the database that CreateDatabase would reuse, or "" if there is none.
+func FindDatabase(ctx context.Context, template *pgx.Conn, tenant domain.TenantKey) (name string, err error) {
+	templateName, err := readDatabaseName(ctx, template)
+	if err == nil {
+		err = template.QueryRow(ctx, `SELECT coalesce(min(datname::text), '') FROM pg_database WHERE datname = $1`, getDatabaseName(templateName, tenant)).Scan(&name)
+	}
+	if err != nil {
+		return "", fmt.Errorf("look for an isolated database of tenant %s: %w", tenant, err)
+	}
+	return name, nil
+}
+
+func readDatabaseName(ctx context.Context, conn *pgx.Conn) (name string, err error) {
+	err = conn.QueryRow(ctx, `SELECT current_database()`).Scan(&name)
+	return name, err
 }
 
 // getDatabaseName returns a plain identifier that differs for different arguments.

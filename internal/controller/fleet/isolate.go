@@ -18,11 +18,7 @@ func (f *Fleet) AddIsolatedCell(ctx context.Context, source, target string, key 
 	if err != nil {
 		return "", err
 	}
-	name := target + "-tenant-" + string(key)
-	if !cellNamePattern.MatchString(name) {
-		digest := sha256.Sum256([]byte(name))
-		name = fmt.Sprintf("%.100s-tenant-%x", target, digest[:8])
-	}
+	name := getIsolatedCellName(target, key)
 	origin := isolate.Source{DSN: GetSessionDSN(f.store.Cells.Get(source))}
 	if origin.Config, err = f.readTenancy(ctx); err != nil {
 		return "", err
@@ -41,4 +37,30 @@ func (f *Fleet) AddIsolatedCell(ctx context.Context, source, target string, key 
 	}
 	_, err = f.AddCell(ctx, &cellshiftv1.AddCellRequest{Name: name, Dsn: string(dsn)}, true)
 	return name, err
+}
+
+func getIsolatedCellName(target string, key domain.TenantKey) string {
+	name := target + "-tenant-" + string(key)
+	if !cellNamePattern.MatchString(name) {
+		digest := sha256.Sum256([]byte(name))
+		name = fmt.Sprintf("%.100s-tenant-%x", target, digest[:8])
+	}
+	return name
+}
+
+// CheckIsolatedDatabase fails if AddIsolatedCell would reuse a database that is not a cell, and that no migration has therefore reached.
+func (f *Fleet) CheckIsolatedDatabase(ctx context.Context, target string, key domain.TenantKey) error {
+	name := getIsolatedCellName(target, key)
+	if _, err := f.GetReadyCell(name); err == nil {
+		return nil
+	}
+	var database string
+	if err := f.useCell(ctx, target, func(s session) (err error) {
+		database, err = isolate.FindDatabase(ctx, s.Conn, key)
+		return err
+	}); err != nil || database == "" {
+		return err
+	}
+	return authority.NewError(authority.ErrInvalidState, "an earlier move has left database %s beside cell %s, and it can have missed migrations: rename or drop it, "+
+		"or bring it up to date and run `cellshift cell add %s`", database, target, name)
 }

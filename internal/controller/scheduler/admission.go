@@ -74,6 +74,11 @@ func (s *Scheduler) prepareCells(ctx context.Context, tenant authority.Tenant) (
 	if s.store.GetTenant(tenant.Key).GetJob().GetId() != tenant.GetJob().GetId() {
 		return "", nil // The move was aborted during the plan.
 	}
+	if !tenant.GetJob().GetIsIsolating() { // Otherwise this job can have created the database.
+		if err := s.fleet.CheckIsolatedDatabase(ctx, target, tenant.Key); err != nil {
+			return "", err
+		}
+	}
 	if !isResumed {
 		if err := s.beginIsolation(ctx, tenant); err != nil {
 			return "", err

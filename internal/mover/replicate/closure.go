@@ -61,6 +61,8 @@ type closureGate struct {
 	violatingKeys  keysByTable
 	// previousRowsViolation becomes the roundViolation of the round in progress.
 	previousRowsViolation *waitReason
+	// createdRowsChecker is the checker with which checkCreatedRows has passed, or nil.
+	createdRowsChecker *closure.Checker
 }
 
 var closureScanWait = newWaitReason("the check of the tenant's references")
@@ -228,7 +230,10 @@ func (run *run) checkClosure(ctx context.Context) (*waitReason, error) {
 		return closureScanWait, nil
 	}
 	gate.validUntil = time.Time{}
-	return gate.roundViolation, nil
+	if gate.roundViolation != nil {
+		return gate.roundViolation, nil
+	}
+	return run.checkCreatedRows(ctx)
 }
 
 // delayRetry sets validUntil at the first call after the checks have failed.

@@ -51,7 +51,7 @@ func (run *run) checkChangedReferences(ctx context.Context, snapshot pg.Snapshot
 		return err
 	}
 	if keyCount > maxViolatingKeys {
-		gate.violatingKeys = nil
+		gate.violatingKeys, gate.createdRowsChecker = nil, nil
 		run.tracker.ResetChecks(isAffected)
 	}
 	return nil

@@ -295,6 +295,9 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 		return keyCount, copied, err
 	}
 	maps.Copy(checked, copied)
+	for table, keys := range result.createdKeys {
+		checked[table] = slices.Concat(checked[table], keys)
+	}
 	return keyCount, copied, cmp.Or(run.checkChangedReferences(ctx, snapshot, checked, result.priority), err)
 }
 

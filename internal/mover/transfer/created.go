@@ -117,6 +117,11 @@ func (applier *Applier) requireEqualRows(ctx context.Context, table *Table, keys
 
 // copyAllCreatedRows is CopyCreatedRows for every immutable row of table that the tenant has created.
 func (applier *Applier) copyAllCreatedRows(ctx context.Context, table *Table) error {
+	return applier.VisitCreatedKeys(ctx, table, func(created []changelog.Key) error { return applier.CopyCreatedRows(ctx, table, created) })
+}
+
+// VisitCreatedKeys visits, in pages, the keys of all immutable rows of table that the tenant has created.
+func (applier *Applier) VisitCreatedKeys(ctx context.Context, table *Table, visit func([]changelog.Key) error) error {
 	recorded := changelog.Set{}
 	err := applier.Source.Use(ctx, func(conn *pgx.Conn) error {
 		return ForEachKey(ctx, conn, "SELECT array_replace(key, NULL, '') "+table.Source.GetCreatorRecordsSQL(table.Source.Tenant), func(key changelog.Key) error {
@@ -133,8 +138,8 @@ func (applier *Applier) copyAllCreatedRows(ctx context.Context, table *Table) er
 	_, keys := applier.Catalog.GroupKeys(recorded)
 	for page := range slices.Chunk(keys[table], sharedPageSize) {
 		created, err := applier.ListCreatedKeys(ctx, table, page)
-		if err == nil {
-			err = applier.CopyCreatedRows(ctx, table, created)
+		if err == nil && len(created) > 0 {
+			err = visit(created)
 		}
 		if err != nil {
 			return err
