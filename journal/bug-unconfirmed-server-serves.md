@@ -30,7 +30,7 @@ A restored dump still refuses routers too, since its rows may be incomplete. On 
 **Left open.**
 - A restore with memory does not restart. It is bit for bit a pause, so only a clock lease could detect it.
 - A router cannot ask a cell that was added after it was cut off.
-- A standby that the DSN omits believes that it streams until `wal_receiver_timeout`, and no cutover waits for a cascading one.
+- A standby that the DSN omits believes that it streams until `wal_receiver_timeout`, and no cutover waits for a cascading one. [Fixed later](bug-cut-off-standby-passes-guard.md).
 
 **Tests.** Under test/bugs: `administration/files-restored-in-place-*`, `operator/restored-cell-accepts-write-*`, and in `documented`: `volume-snapshot-*`, `unlisted-standby-*`, `delayed-standby-*`, `chown-and-restart-*`.
 `TestWriteThatWaitsForAConfirmationMeetsItsSeal`, `TestUnconfirmedServerIsNotUsedWhileAnotherCellIsSilent`, `TestStandbyOfAManagedCellServesOnlyWhatItHasReceived`.

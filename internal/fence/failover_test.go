@@ -55,6 +55,10 @@ func TestStandbyOfAManagedCellServesOnlyWhatItHasReceived(t *testing.T) {
 	f, _, standby := newReplicatedFixture(t)
 	require.NoError(t, fence.ConfirmServer(f.ctx, f.admin))
 	require.NoError(t, fence.WaitForStandbys(f.ctx, f.admin))
+	f.requireRefusal(f.try(standby, neighbourCheck), fence.StateUnconfirmed)
+	var startTime time.Time
+	require.NoError(t, standby.QueryRow(f.ctx, "SELECT pg_postmaster_start_time()").Scan(&startTime))
+	require.NoError(t, fence.RecordListedStandbys(f.ctx, f.admin, map[string]pg.ServerStart{"standby:5432": {TimeMicroseconds: startTime.UnixMicro(), IsStandby: true}}))
 	requireServed := func() {
 		// A loaded machine can make the replay exceed the wait.
 		for err := f.try(standby, neighbourCheck); err != nil; err = f.try(standby, neighbourCheck) {

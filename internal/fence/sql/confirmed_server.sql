@@ -43,7 +43,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
         WHERE ownership.epoch < known.epoch AND cellshift.get_state(ownership.tenant) IN ('active', 'exporting'))
 $$;
 
--- True once a standby streams, and has replayed all that it knew of at the call. A cutover waits until each streaming standby has received its seal.
+-- True once a standby streams, and has replayed all that it knew of at the call. A cutover waits until each listed standby has received its seal.
 CREATE OR REPLACE FUNCTION cellshift.wait_for_received_wal(deadline timestamptz) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -84,6 +84,10 @@ BEGIN
     IF current_setting('cellshift.standby_check', true) IS DISTINCT FROM statement_time THEN
         IF NOT cellshift.wait_for_received_wal(least(cellshift.get_write_deadline(), statement_timestamp() + interval '1 second')) THEN
             PERFORM cellshift.raise_unconfirmed('it is in recovery, and does not stream from its primary or lags behind it');
+        ELSIF NOT EXISTS (SELECT FROM cellshift.listed_standby WHERE start_time = pg_postmaster_start_time()) THEN
+            -- A standby that is cut off cannot tell that from an idle primary, and a cutover asks only those that it knows.
+            PERFORM cellshift.raise_unconfirmed('it is a standby that no Cellshift controller has reached through the cell''s DSN since its start; '
+                'if that DSN omits it, repeat `cellshift cell add` with one that lists it');
         END IF;
         PERFORM set_config('cellshift.standby_check', statement_time, true);
     END IF;

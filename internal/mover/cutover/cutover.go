@@ -20,6 +20,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
@@ -39,6 +40,8 @@ type Cutover struct {
 	Lease                  fence.Lease
 	Source, Target         *pgx.Conn
 	SourceName, TargetName domain.CellName
+	// SourceStandbys must each have received the seal before the commit, because they serve direct guarded reads.
+	SourceStandbys pg.StandbySessions
 	// TenancyDigest is that of DecideCutoverRequest.
 	TenancyDigest []byte
 	// ExportsAfterwards activates the tenant as exporting, for reverse replication.

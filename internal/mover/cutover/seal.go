@@ -88,7 +88,10 @@ func (cutover *Cutover) sealSource(ctx context.Context, signal fence.FreezeSigna
 		var sealing sync.WaitGroup
 		sealing.Go(func() {
 			sealErr = runStep("source-seal", new(float64), func() error {
-				return ledger.ClassifyError(frozen.Seal(ctx, cutover.TargetName, final.Round.GetSealSQL(cutover.Lease.Tenant, previous), cutover.voidToken.FormatSourceSQL()))
+				if err := frozen.Seal(ctx, cutover.TargetName, final.Round.GetSealSQL(cutover.Lease.Tenant, previous), cutover.voidToken.FormatSourceSQL()); err != nil {
+					return ledger.ClassifyError(err)
+				}
+				return cutover.SourceStandbys.WaitForCommits(ctx, cutover.Source, cutover.Limits.getStandbyTimeout())
 			})
 		})
 		recordErr := runStep("drain-record", new(float64), func() error {

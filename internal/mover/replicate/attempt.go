@@ -149,7 +149,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 	run.Status.SetWaitingFor("")
 	attempt := &cutover.Cutover{
 		Authority: run.Authority, JobLease: run.JobLease, Lease: run.Lease, TenancyDigest: run.target.TenancyDigest,
-		Source: run.source.Control, Target: run.target.Control, SourceName: run.source.Name, TargetName: run.target.Name,
+		Source: run.source.Control, Target: run.target.Control, SourceName: run.source.Name, TargetName: run.target.Name, SourceStandbys: run.sourceStandbys,
 		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), Limits: run.schedule.limits, LockTimeout: lockTimeout,
 		FreezeDelay: run.schedule.getFreezeDelay(lockTimeout), Drain: loop.drainChanges, Progress: run.GetProgress(),
 	}

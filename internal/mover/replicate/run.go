@@ -19,6 +19,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/standby"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/remap"
 )
 
@@ -67,7 +68,9 @@ type run struct {
 	isTenantBusy atomic.Bool
 	// definitions is written by gates on the round loop, and read by the attempt that follows them.
 	definitions definitionState
-	refreshHold refreshHold
+	// sourceStandbys has the sessions of the last gate, through which the attempt confirms its seal.
+	sourceStandbys pg.StandbySessions
+	refreshHold    refreshHold
 	// assignmentWait belongs to the round loop.
 	assignmentWait assignment.Wait
 	// pairRequests asks the round loop for the snapshots of its next complete round.
@@ -89,6 +92,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), startedAt: time.Now(),
 		refreshHold: refreshHold{requests: make(chan []string, 1)},
 	}
+	defer func() { run.sourceStandbys.Close() }()
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return run.source.WatchCatalog(ctx) })

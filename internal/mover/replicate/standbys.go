@@ -49,11 +49,13 @@ func (run *run) checkStandbys(ctx context.Context) (*waitReason, error) {
 // checkUninformedStandbys waits for a standby of the source that can lack the export or its permission to be sealed. A stopped one
 // is safe: it replays both before any commit of its next lifetime, and without such a commit its promotion counts as a restore.
 func (run *run) checkUninformedStandbys(ctx context.Context) (*waitReason, error) {
-	var position string
-	if err := run.source.Control.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&position); err != nil {
-		return nil, fmt.Errorf("read the WAL position of cell %s: %w", run.source.Name, err)
+	position, err := pg.ReadFlushPosition(ctx, run.source.Control)
+	if err != nil {
+		return nil, fmt.Errorf("cell %s: %w", run.source.Name, err)
 	}
-	address, err := pg.FindUninformedHost(ctx, run.source.DSN, position, run.GetSpecification().GetSourcePrimaryHosts())
+	run.sourceStandbys.Close()
+	var address string
+	address, run.sourceStandbys, err = pg.FindUninformedHost(ctx, run.source.DSN, position, run.GetSpecification().GetSourcePrimaryHosts())
 	if err != nil || address == "" {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ wait_for_standby() {
 }
 # read_from_standby INDEX prints the result of a guarded read of tenant 1.
 read_from_standby() { try_sql "$(get_server_dsn "$CELL_1_APP_DSN" "$1")" "SELECT n FROM cellshift.check_owner('1'), proj WHERE id = 1"; }
+is_served_by_standby() { [[ $(read_from_standby "$1") =~ ^[0-9]+$ ]]; }
 expect_current_standby_read() {
   run_on_router "UPDATE proj SET n = 1 WHERE id = 1" || exit
   expect_match "guarded read on the standby" '^(1|ERROR:  40001)$' "$(read_from_standby "$1")"
