@@ -25,7 +25,10 @@ type tieBreakKey struct {
 
 // BreakTie ends, in the background, an attempt of tenant that has been sealed for too long. It asks every
 // cell, because a route that names the target does not name the source. internal/fence/sql/void.sql has the protocol.
-func (m *Manager) BreakTie(tenant *routes.Tenant) {
+func (m *Manager) BreakTie(tenant *routes.Tenant) { m.BreakTieAs(tenant, tenant.ListUsers()...) }
+
+// BreakTieAs is BreakTie with the roles of users instead of those of the tenant's clients.
+func (m *Manager) BreakTieAs(tenant *routes.Tenant, users ...*auth.User) {
 	for _, cell := range m.routes.ListCells() {
 		key := tieBreakKey{tenant.Key, cell.Name}
 		if _, isRunning := m.tieBreaks.LoadOrStore(key, true); isRunning {
@@ -33,7 +36,7 @@ func (m *Manager) BreakTie(tenant *routes.Tenant) {
 		}
 		go func() {
 			defer m.tieBreaks.Delete(key)
-			for _, user := range tenant.ListUsers() {
+			for _, user := range users {
 				if err := m.unsealOverdueSource(tenant.Key, cell, user); err != nil {
 					slog.Debug("cannot end a cutover without the controllers", "tenant", tenant.Key, "cell", cell.Name, "error", err)
 				}

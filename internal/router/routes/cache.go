@@ -92,11 +92,18 @@ func (c *Cache) IsCurrent() bool {
 
 // ListTenants returns the tenants that are routed to cell.
 func (c *Cache) ListTenants(cell domain.CellName) []*Tenant {
+	return c.filterTenants(func(route *Route) bool { return route.Cell == cell })
+}
+
+// ListBufferingTenants returns the tenants with an open cutover attempt.
+func (c *Cache) ListBufferingTenants() []*Tenant { return c.filterTenants((*Route).IsBuffering) }
+
+func (c *Cache) filterTenants(isMatch func(*Route) bool) []*Tenant {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	var tenants []*Tenant
 	for _, tenant := range c.tenants {
-		if tenant.GetRoute().Cell == cell {
+		if isMatch(tenant.GetRoute()) {
 			tenants = append(tenants, tenant)
 		}
 	}
