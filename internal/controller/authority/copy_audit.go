@@ -161,17 +161,17 @@ func (t Tenant) addInterruptedCopyAudit() {
 	}
 }
 
-// removePassedCopyAudits forgets the results that would allow a purge without an operator's decision.
+// removePassedCopyAudits forgets the results that would allow a purge. A waiver can have been for an earlier copy on its cell.
 func (t Tenant) removePassedCopyAudits() {
 	t.CopyAudits = slices.DeleteFunc(t.CopyAudits, func(audit *cellshiftv1.CopyAudit) bool {
-		return audit.GetState() == auditPassed || audit.GetState() == auditExplained
+		return !IsBlockingPurge(audit)
 	})
 }
 
 // OutdateCopyAudits follows a restore of the authority. Since the backup, an audit can have failed, and the owner can have lost writes.
 func (t Tenant) OutdateCopyAudits(cause string) {
 	latest := t.getLatestCopyAudit()
-	if latest.GetState() == auditPassed || latest.GetState() == auditExplained {
+	if latest != nil && !IsBlockingPurge(latest) {
 		latest.State, latest.Error = auditInterrupted, cause
 	}
 	t.removePassedCopyAudits()
