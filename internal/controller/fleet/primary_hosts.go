@@ -10,6 +10,7 @@ import (
 )
 
 // samplePrimaryHosts updates CellStatus.primary_hosts, and returns their number. A host that does not answer keeps its last role.
+// A primary that has returned as a standby loses its slot.
 func (m *monitor) samplePrimaryHosts(ctx context.Context) (hostCount int, err error) {
 	isPrimaryByHost, err := pg.ReadHostRoles(ctx, m.dsn)
 	if err != nil {
@@ -24,5 +25,8 @@ func (m *monitor) samplePrimaryHosts(ctx context.Context) (hostCount int, err er
 		maps.DeleteFunc(isPrimaryByHost, func(_ string, isPrimary bool) bool { return !isPrimary })
 		status.PrimaryHosts = slices.Sorted(maps.Keys(isPrimaryByHost))
 	})
-	return len(isPrimaryByHost), nil
+	if len(isPrimaryByHost) == 1 {
+		err = pg.DropStandbySlots(ctx, m.dsn)
+	}
+	return len(isPrimaryByHost), err
 }
