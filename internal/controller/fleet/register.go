@@ -253,9 +253,13 @@ func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant aut
 		if err != nil {
 			return err
 		}
+		row, err := fence.GetStatus(ctx, s, key)
+		if err != nil {
+			return err
+		}
 		tenant, err = f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
-			// Other cells still fence the key of a tenant whose cell was removed.
-			if tenant.Cell == "" && tenant.Epoch > 0 {
+			// Other cells still fence the key of a tenant whose cell was removed, or is unknown to a new authority.
+			if tenant.Cell == "" && (tenant.Epoch > 0 || row.Epoch > 0 && !isOwning(row)) {
 				return authority.NewError(authority.ErrInvalidState, "tenant %q belongs to a cell that is not registered: add that cell again", key)
 			}
 			if tenant.IsDeleted && tenant.Cell != name {
