@@ -15,7 +15,9 @@ import (
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // streamInterval is the longest silence on a stream. Clients probe a controller after twice as long.
@@ -37,10 +39,15 @@ func (s workService) WatchJobs(ctx context.Context, request *cellshiftv1.WatchJo
 	ticker := time.NewTicker(streamInterval)
 	defer ticker.Stop()
 	var sent *cellshiftv1.WatchJobsResponse
+	isGlobalMover := false
 	for {
 		tenantsChanged, plansChanged := s.store.Tenants.Changed.GetChannel(), s.store.Plans.Changed.GetChannel()
 		response := &cellshiftv1.WatchJobsResponse{Jobs: s.listJobs(mover), TenancyFile: s.store.Tenancy.Get().GetContent()}
-		if proto.Equal(s.scheduler.SelectGlobalMover(), mover) {
+		// Every lease lapses while the authority stores no heartbeat, and the replicas must not stop for that.
+		if selected := s.scheduler.SelectGlobalMover(); selected != nil {
+			isGlobalMover = proto.Equal(selected, mover)
+		}
+		if isGlobalMover {
 			response.GlobalReplication = s.fleet.DescribeGlobalReplication()
 		}
 		if s.store.IsAvailable() && (sent == nil || !proto.Equal(response, sent)) {
@@ -74,6 +81,13 @@ func (s workService) listJobs(mover *authorityv1.MoverId) []*cellshiftv1.Job {
 				Source: s.fleet.GetCellAccess(plan.GetSource()), Target: s.fleet.GetCellAccess(plan.GetTarget()), Limits: s.store.GetLimits(nil),
 				Action: &cellshiftv1.Job_Planning{Planning: &cellshiftv1.Planning{OnCollision: plan.GetOnCollision()}},
 			})
+		}
+	}
+	for _, job := range jobs {
+		for _, access := range []*cellshiftv1.CellAccess{job.GetSource(), job.GetTarget()} {
+			if access.GetDsn() != "" {
+				access.Dsn = string(pg.AddMoverKey(domain.DSN(access.GetDsn()), authority.GetMoverKey(mover)))
+			}
 		}
 	}
 	slices.SortFunc(jobs, func(a, b *cellshiftv1.Job) int { return cmp.Compare(a.GetId(), b.GetId()) })

@@ -117,7 +117,10 @@ func (mover *Mover) reconcileJobs(ctx context.Context, assigned *cellshiftv1.Wat
 			mover.jobs[key] = mover.startJob(ctx, next, running)
 		}
 	}
-	mover.globalLinks.reconcile(ctx, assigned.GetGlobalReplication(), running)
+	// An authority without a tenancy file is new, and may be about to be restored.
+	if len(assigned.GetTenancyFile()) > 0 {
+		mover.globalLinks.reconcile(ctx, assigned.GetGlobalReplication(), running)
+	}
 	jobsGauge.Set(float64(len(mover.jobs)))
 }
 

@@ -82,6 +82,11 @@ func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
 		if err := checkExpectedCell(ctx, conn, expectedCell); err != nil {
 			return err
 		}
+		if config.RuntimeParams[moverParameter] != "" {
+			if err := conn.Exec(ctx, markMoverSQL).Close(); err != nil {
+				return err
+			}
+		}
 		return disableTransactionTimeout(ctx, conn)
 	}
 	selectPrimary(&config.Config)
@@ -137,7 +142,7 @@ func ResetSession(ctx context.Context, conn *pgx.Conn) error {
 	if conn.PgConn().TxStatus() != 'I' {
 		return errors.New("the session is in a transaction")
 	}
-	if err := conn.PgConn().Exec(ctx, "RESET ALL; SELECT pg_advisory_unlock_all()").Close(); err != nil {
+	if err := conn.PgConn().Exec(ctx, "RESET ALL; SELECT pg_advisory_unlock_all(); "+markMoverSQL).Close(); err != nil {
 		return err
 	}
 	return disableTransactionTimeout(ctx, conn.PgConn())

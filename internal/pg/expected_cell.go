@@ -17,12 +17,15 @@ const expectedCellParameter = "cellshift.expected_cell"
 
 // AddExpectedCell returns a DSN whose sessions fail to open unless the database has saved name and cellID. An address can lead to any database.
 func AddExpectedCell(dsn domain.DSN, name domain.CellName, cellID string) domain.DSN {
-	value := formatCellIdentity(name, cellID)
+	return addParameter(dsn, expectedCellParameter, formatCellIdentity(name, cellID))
+}
+
+func addParameter(dsn domain.DSN, name, value string) domain.DSN {
 	parts := urlPattern.FindStringSubmatch(string(dsn))
 	if parts == nil {
-		return dsn + domain.DSN(" "+expectedCellParameter+"='"+keywordEscaper.Replace(value)+"'")
+		return dsn + domain.DSN(" "+name+"='"+keywordEscaper.Replace(value)+"'")
 	}
-	parts[5] = strings.TrimPrefix(parts[5]+"&"+expectedCellParameter+"="+url.QueryEscape(value), "&")
+	parts[5] = strings.TrimPrefix(parts[5]+"&"+name+"="+url.QueryEscape(value), "&")
 	return joinURL(parts)
 }
 

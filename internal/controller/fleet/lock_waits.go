@@ -28,7 +28,7 @@ func (m *monitor) sampleLockWaits(ctx context.Context, s session) (err error) {
 		err = s.QueryRow(ctx, lockHolderSQL).Scan(&holder)
 	}
 	m.updateStatus(func(status *authorityv1.CellStatus) { status.LockHolder = holder })
-	return errors.Join(err, terminateUnauthorizedFreezes(ctx, s))
+	return errors.Join(err, terminateUnauthorizedFreezes(ctx, s), m.fleet.endSilentMoverSessions(ctx, s))
 }
 
 func terminateUnauthorizedFreezes(ctx context.Context, s session) error {
