@@ -126,6 +126,7 @@ func (r *Router) Serve(ctx context.Context, listener net.Listener) error {
 	background.Go(func() { r.cancelKeys.watchSilentServers(lifetime, r.config.CellTimeout) })
 	background.Go(func() { returnUnusedMemory(lifetime) })
 	background.Go(func() { r.reportLatencies(lifetime) })
+	background.Go(func() { r.endOverdueSeals(lifetime) })
 	background.Go(func() { newLoginChecker(r, name).run(lifetime) })
 
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
