@@ -6,6 +6,8 @@
 |---|---|---|---|
 | `--on-collision isolate` failed in `pg_restore`. | Its filter did not know the new triggers' names. | It does. | `isolate-fails-with-global-table-triggers` |
 | A replica stopped with a NULL in a child row. | The exempt copy skipped the parent's `INSERT`, so `RETURNING` yielded nothing. | Nothing is skipped if a deletion trigger's source uses a write's result or has an open loop, or when the replicator repeats a failed batch. | `skipped-trigger-write-stops-global-replica`, `skipped-trigger-write-is-read-back` |
+| The home lost a credit that a trigger had taken from local rows with `DELETE ... RETURNING`. | The check of the source took that target as only written, and missed comma joins and views. | It counts them as reads. | `trigger-that-consumes-local-rows-loses-write` |
+| A replica stopped when the deletion's trigger wrote through a view's trigger. | That trigger had no scope. | A trigger of a view, or of an insertion into a local table, inherits its caller's. | `indirect-trigger-write-stops-global-replica` |
 
 Wrong guess: that such a trigger would succeed once a round had removed the rows that it reads.
 

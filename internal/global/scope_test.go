@@ -2,6 +2,7 @@ package global
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,6 +27,26 @@ func formatTriggerSQL(definition, statements string) string {
 	return fmt.Sprintf("CREATE FUNCTION run_trigger() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s RETURN OLD; END $$; CREATE %s EXECUTE FUNCTION run_trigger();", statements, definition)
 }
 
+func formatUserTriggerSQL(statement string) string {
+	return strings.ReplaceAll(formatTriggerSQL("TRIGGER z AFTER DELETE ON users FOR EACH ROW", statement+";"), "run_trigger", "run_for_user")
+}
+
+func TestParseTableNames(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE VIEW open_tasks AS TABLE tasks", "")
+	f.install()
+	for statements, expected := range map[string]string{
+		"DELETE FROM a WHERE x IN (1, y); UPDATE ONLY s.b SET x = 1, y = 2":           "a:t b:t",
+		`PERFORM x, y FROM a AS z, s."B", (c JOIN d ON true) ORDER BY x, y`:           "B:f a:f c:f d:f",
+		"DELETE FROM a RETURNING 1 INTO OLD; DELETE FROM b":                           "a:f a:t b:t",
+		"UPDATE a SET x = 1; IF FOUND THEN INSERT INTO open_tasks VALUES (1); END IF": "a:f a:t open_tasks:t tasks:t",
+	} {
+		f.home.execSQL("CREATE OR REPLACE FUNCTION parsed() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + statements + "; END $$")
+		require.Equal(t, expected, pgtest.QueryValue[string](t, f.home.AdminDSN,
+			"SELECT string_agg(concat(table_name, ':', is_written), ' ' ORDER BY table_name, is_written) FROM cellshift.list_named_tables('public.parsed'::regproc)"), statements)
+	}
+}
+
 func (f *fixture) sealTenant(cell testCell) {
 	conn := f.openMember(cell).Conn
 	require.NoError(f.t, fence.Register(f.t.Context(), conn, []fence.Status{{Tenant: "1", State: fence.StateActive, Epoch: 1, Owner: cell.name}}))
@@ -47,6 +68,9 @@ func TestDeletionWritesAnOldCopyOnlyIfTheOwnerRepeatsThat(t *testing.T) {
 		"own statement":         {ownMemberSQL, "TRIGGER z AFTER DELETE ON members", addCreditSQL, true},
 		"own descendant":        {ownMemberSQL, "TRIGGER z AFTER DELETE ON badges FOR EACH ROW", addCreditSQL, true},
 		"local row":             {ownMemberSQL + "INSERT INTO deposits VALUES (1);", "TRIGGER z AFTER DELETE ON deposits FOR EACH ROW", addCreditSQL, false},
+		"inserted local row":    {formatUserTriggerSQL("INSERT INTO deposits VALUES (NULL)"), "TRIGGER z AFTER INSERT ON deposits FOR EACH ROW", addCreditSQL, true},
+		"deleted local row":     {"INSERT INTO deposits VALUES (NULL);" + formatUserTriggerSQL("DELETE FROM deposits"), "TRIGGER z AFTER DELETE ON deposits FOR EACH ROW", addCreditSQL, false},
+		"before a local row":    {"INSERT INTO deposits VALUES (1);" + formatUserTriggerSQL("NULL"), "TRIGGER z BEFORE DELETE ON deposits FOR EACH ROW", addCreditSQL, false},
 		"neighbour":             {neighbourMemberSQL, "TRIGGER z BEFORE DELETE ON members FOR EACH ROW", addCreditSQL, false},
 		"neighbour descendant":  {neighbourMemberSQL, "TRIGGER z AFTER DELETE ON badges FOR EACH ROW", addCreditSQL, false},
 		"transfer":              {"INSERT INTO tasks VALUES (2);", "TRIGGER z AFTER DELETE ON users FOR EACH ROW", "UPDATE tasks SET org = 1;", false},

@@ -13,9 +13,35 @@
 CREATE OR REPLACE FUNCTION cellshift.get_trigger_scopes() RETURNS jsonb
 LANGUAGE sql STABLE RETURN coalesce(nullif(current_setting('cellshift.trigger_scopes', true), ''), '{}')::jsonb;
 
--- The scope of the trigger whose statement has fired the calling trigger.
+-- The depth whose scope applies to the statement that has fired the calling trigger, or NULL. A trigger of a view, or of an insertion
+-- into a local table, gets its row from its caller, and therefore has the caller's scope. Any other without a scope has none.
+CREATE OR REPLACE FUNCTION cellshift.find_scope_depth() RETURNS integer
+LANGUAGE plpgsql AS $$
+DECLARE
+    scope_depth integer := pg_trigger_depth() - 1;
+    call_stack text;
+BEGIN
+    WHILE scope_depth > 0 AND cellshift.get_trigger_scopes() ->> scope_depth::text IS NULL LOOP
+        scope_depth := scope_depth - 1;
+    END LOOP;
+    IF scope_depth <= 0 THEN
+        RETURN NULL;
+    ELSIF scope_depth = pg_trigger_depth() - 1 THEN
+        RETURN scope_depth;
+    END IF;
+    GET DIAGNOSTICS call_stack = PG_CONTEXT;
+    RETURN CASE WHEN NOT EXISTS (
+        SELECT FROM pg_proc JOIN pg_trigger ON tgfoid = pg_proc.oid JOIN pg_class ON pg_class.oid = tgrelid,
+            LATERAL (SELECT EXISTS (SELECT FROM pg_trigger AS opening WHERE opening.tgrelid = pg_class.oid AND starts_with(opening.tgname, '!cellshift_global_'))) AS scope(is_installed)
+        WHERE pronamespace <> ALL ('{pg_catalog, cellshift}'::regnamespace[]) AND relkind <> 'v'
+            AND (strpos(call_stack, proname || '(') > 0 OR strpos(call_stack, proname || '"') > 0)
+            -- The bits of tgtype are insert 4, delete 8 and update 16.
+            AND CASE WHEN coalesce(pg_partition_root(tgrelid), tgrelid) IN (SELECT relation FROM cellshift.global_table) THEN tgtype & 20 <> 0 OR NOT is_installed
+                ELSE tgtype & 24 <> 0 AND NOT is_installed END) THEN scope_depth END;
+END $$;
+
 CREATE OR REPLACE FUNCTION cellshift.get_writer_scope() RETURNS text
-LANGUAGE sql STABLE RETURN cellshift.get_trigger_scopes() ->> (pg_trigger_depth() - 1)::text;
+LANGUAGE sql RETURN cellshift.get_trigger_scopes() ->> cellshift.find_scope_depth()::text;
 
 -- Replaces the scope of the calling trigger's depth. A NULL scope admits nothing. A tentative one that was never closed has skipped its deletion.
 CREATE OR REPLACE FUNCTION cellshift.open_trigger_scope(scope text) RETURNS void
@@ -37,16 +63,15 @@ LANGUAGE sql RETURN set_config('cellshift.trigger_scopes', (cellshift.get_trigge
 CREATE OR REPLACE FUNCTION cellshift.admit_repeated_write(tenant_key text) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
-    writer_depth integer := pg_trigger_depth() - 1;
     scope text := cellshift.get_writer_scope();
 BEGIN
-    IF writer_depth <= 0 OR current_setting('session_replication_role') = 'replica' THEN
+    IF pg_trigger_depth() <= 1 OR current_setting('session_replication_role') = 'replica' THEN
         -- A referential action, which admit_cascade recognizes on the home, or a global table's trigger that fires on every replica.
         RETURN cellshift.is_global_replicator();
     ELSIF scope IS NULL OR NOT EXISTS (TABLE cellshift.global_state) THEN
         RETURN false;
     ELSIF scope = 'tentative' THEN
-        PERFORM set_config('cellshift.trigger_scopes', (cellshift.get_trigger_scopes() || jsonb_build_object(-writer_depth, tenant_key))::text, true);
+        PERFORM set_config('cellshift.trigger_scopes', (cellshift.get_trigger_scopes() || jsonb_build_object(-cellshift.find_scope_depth(), tenant_key))::text, true);
     ELSIF scope = 'changed' THEN
         RETURN EXISTS (SELECT FROM cellshift.cascaded_change WHERE tenant = tenant_key COLLATE "C"
             AND CASE WHEN age(xmin) <= 0 THEN pg_xact_status(cellshift.widen_xid(xmin)) = 'in progress' END);
@@ -54,16 +79,36 @@ BEGIN
     RETURN scope COLLATE "C" IN ('global', 'tentative', 'any', 'tenant ' || tenant_key);
 END $$;
 
--- The source of a function and of those that it calls, without line comments.
+-- The relations that the statements in source read or write. An UPDATE or DELETE also reads its target if the source uses its result.
+CREATE OR REPLACE FUNCTION cellshift.parse_table_names(source text) RETURNS TABLE (table_name name, is_written boolean)
+LANGUAGE plpgsql STABLE ROWS 10 AS $$
+DECLARE
+    name_pattern CONSTANT text := E'[\\s(]*(?:only\\s+)?(?:(?:"[^"]+"|\\w+)[.])?(?:"([^"]+)"|(\\w+)\\M)';
+    code text COLLATE "default" := source;
+BEGIN
+    RETURN QUERY SELECT coalesce(parts[1], lower(parts[2]))::name, is_target FROM (
+        SELECT regexp_matches(code, E'\\m(?:update|delete\\s+from|(?:insert|merge)\\s+into)\\M' || name_pattern, 'gi'), true
+        UNION ALL SELECT regexp_matches(code, E'\\m(?:update|delete\\s+from)\\M' || name_pattern || E'(?=[^;]*\\mreturning\\M|[^;]*;[^;]*\\m(?:found|row_count)\\M)', 'gi'), false
+        UNION ALL SELECT regexp_matches(code, E'\\m(?:(?<!delete\\s+)from|join|using|table)\\M' || name_pattern, 'gi'), false
+        UNION ALL SELECT regexp_matches(substring(clause FROM E'(?i)\\m(?:from|using)\\M.*'), ',' || name_pattern, 'gi'), false
+        FROM regexp_split_to_table(code, E';|\\m(select|where|group|order|returning|into|loop|then|set)\\M', 'i') AS clause
+    ) AS matches(parts, is_target);
+END $$;
+
+-- The source of a function and of those that it calls, also as triggers that inherit its scope, without line comments.
 CREATE OR REPLACE FUNCTION cellshift.list_called_sources(function_oid oid) RETURNS SETOF text
 LANGUAGE plpgsql STABLE SET jit = off SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     RETURN QUERY WITH RECURSIVE called(source) AS (
         SELECT prosrc FROM pg_proc WHERE oid = function_oid
         UNION
-        SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM called, regexp_matches(source, E'(?:"([^"]+)"|(\\w+))\\s*[(]', 'g') AS parts,
-            LATERAL (SELECT oid, prosrc FROM pg_proc WHERE proname = coalesce(parts[1], lower(parts[2]))::name
-                AND pronamespace <> ALL ('{pg_catalog, cellshift}'::regnamespace[]) OFFSET 0) AS functions
+        SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM called, LATERAL (
+            SELECT named.oid FROM regexp_matches(source, E'(?:"([^"]+)"|(\\w+))\\s*[(]', 'g') AS parts,
+                LATERAL (SELECT oid FROM pg_proc WHERE proname = coalesce(parts[1], lower(parts[2]))::name OFFSET 0) AS named
+            UNION SELECT tgfoid FROM cellshift.parse_table_names(source), LATERAL (SELECT tgfoid FROM pg_class JOIN pg_trigger ON tgrelid = pg_class.oid
+                WHERE relname = table_name AND (relkind = 'v' OR tgtype & 28 = 4
+                    AND NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = pg_class.oid AND NOT definition ? 'is_local')) OFFSET 0) AS triggers WHERE is_written
+        ) AS callee(callee_oid), LATERAL (SELECT oid, prosrc FROM pg_proc WHERE oid = callee_oid AND pronamespace <> ALL ('{pg_catalog, cellshift}'::regnamespace[]) OFFSET 0) AS functions
     )
     SELECT regexp_replace(source COLLATE "default", E'--[^\n]*', '', 'g') FROM called;
 END $$;
@@ -83,10 +128,17 @@ END $$;
 
 -- The names of the tables that a function, or one that it calls, reads or writes, as far as their source shows.
 CREATE OR REPLACE FUNCTION cellshift.list_named_tables(function_oid oid) RETURNS TABLE (table_name name, is_written boolean)
-LANGUAGE plpgsql STABLE AS $$
+LANGUAGE plpgsql STABLE SET jit = off AS $$
 BEGIN
-    RETURN QUERY SELECT coalesce(parts[2], lower(parts[3]))::name, parts[1] IS NOT NULL FROM cellshift.list_called_sources(function_oid) AS source, regexp_matches(source,
-        E'\\m(?:(update|delete\\s+from|(?:insert|merge)\\s+into)|from|join|using)\\s+(?:only\\s+)?(?:(?:"[^"]+"|\\w+)[.])?(?:"([^"]+)"|(\\w+))', 'gi') AS parts;
+    RETURN QUERY WITH RECURSIVE named(relation_name, is_target) AS (
+        SELECT parsed.* FROM cellshift.list_called_sources(function_oid) AS source, cellshift.parse_table_names(source) AS parsed
+        UNION
+        -- A view stands for its tables.
+        SELECT base.relname, is_target FROM named, LATERAL (
+            SELECT used.relname FROM pg_class AS view_class JOIN pg_rewrite ON ev_class = view_class.oid
+            JOIN pg_depend ON (classid, objid, refclassid) = ('pg_rewrite'::regclass, pg_rewrite.oid, 'pg_class'::regclass) JOIN pg_class AS used ON used.oid = refobjid
+            WHERE view_class.relname = relation_name OFFSET 0) AS base
+    ) TABLE named;
 END $$;
 
 -- Home: refuses a deletion from root whose triggers derive a write of a tenants' table from a local row. That row stays on its cell when the tenant moves.
