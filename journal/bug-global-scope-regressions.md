@@ -8,8 +8,12 @@
 | A replica stopped with a NULL in a child row. | The exempt copy skipped the parent's `INSERT`, so `RETURNING` yielded nothing. | Nothing is skipped if a deletion trigger's source uses a write's result or has an open loop, or when the replicator repeats a failed batch. | `skipped-trigger-write-stops-global-replica`, `skipped-trigger-write-is-read-back` |
 | The home lost a credit that a trigger had taken from local rows with `DELETE ... RETURNING`. | The check of the source took that target as only written, and missed comma joins and views. | It counts them as reads. | `trigger-that-consumes-local-rows-loses-write` |
 | A replica stopped when the deletion's trigger wrote through a view's trigger. | That trigger had no scope. | A trigger of a view, or of an insertion into a local table, inherits its caller's. | `indirect-trigger-write-stops-global-replica` |
+| `ATTACH PARTITION` failed with a duplicate trigger. | The triggers had the same names on every table. | The names have the table's OID. | `../migrations/scope-trigger-fails-attach-partition` |
 
 Wrong guess: that such a trigger would succeed once a round had removed the rows that it reads.
 
-Still open: each deletion with such a trigger repeats the copy's verification (`returning-trigger-of-global-deletion-repeats-verification`, marked as expected to fail).
+Still open: a trigger that reads a local table under a computed name loses what it writes to an old copy (`computed-local-read-loses-write`, marked as expected to fail).
+A table's locks and statistics show a read, but not whether the trigger or an earlier statement made it, and a refusal on a replica stops it.
+
+Also open: each deletion with such a trigger repeats the copy's verification (`returning-trigger-of-global-deletion-repeats-verification`, marked as expected to fail).
 Undoing its writes afterwards would need their old rows, and those of their cascades. The home cannot repeat a client's transaction, so a trigger that finds its own row with a query can fail there while a copy is exempt.

@@ -83,7 +83,7 @@ func (application applicationTriggers) listExemptionTriggers(table *tenancy.Tabl
 	source := pg.FormatSQL(exemptionSource, pg.Operands{
 		"events": strings.Join(events, ", "), "is_action": cmp.Or(strings.Join(conditions, " OR "), "false"), "old_tenant": formatTenant(table, "OLD"), "new_tenant": formatTenant(table, "NEW"),
 	})
-	return []trigger{{exemptionTriggerName, "BEFORE " + strings.Join(events, " OR "), "ROW WHEN (pg_catalog.pg_trigger_depth() > 0)", source}}
+	return []trigger{{formatTriggerName(exemptionTriggerName, table), "BEFORE " + strings.Join(events, " OR "), "ROW WHEN (pg_catalog.pg_trigger_depth() > 0)", source}}
 }
 
 // ExemptCopy exempts the target's copy of the lease's tenant. source is the session that sends the job's seals.

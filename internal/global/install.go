@@ -19,8 +19,9 @@ import (
 )
 
 // installedTriggersSQL omits the function of a trigger that is disabled, also on a partition, or that the table's owner cannot clone.
+// One with its table's OID in its name counts for the root of which that table has become a partition, and is then dropped.
 const installedTriggersSQL = `
-	SELECT tgrelid, tgrelid::regclass::text, tgname::text, tgfoid::regprocedure::text, CASE WHEN has_function_privilege(relowner, tgfoid, 'EXECUTE')
+	SELECT CASE WHEN starts_with(tgname, 'cellshift_') THEN tgrelid ELSE coalesce(pg_partition_root(tgrelid)::oid, tgrelid) END, tgrelid::regclass::text, tgname::text, tgfoid::regprocedure::text, CASE WHEN has_function_privilege(relowner, tgfoid, 'EXECUTE')
 		AND NOT EXISTS (SELECT FROM pg_trigger clone WHERE clone.tgname = t.tgname AND clone.tgenabled <> t.tgenabled
 			AND clone.tgrelid = ANY (ARRAY(SELECT cellshift.list_members(t.tgrelid))))
 		THEN proname || tgenabled::text ELSE '' END

@@ -117,14 +117,14 @@ func (group triggerGroup) newTrigger(table *tenancy.Table, namePrefix, statement
 	if group.IsRow {
 		level = "ROW"
 	}
-	name, events := namePrefix+strings.ToLower(timing+"_"+level), timing+" "+strings.Join(group.Events, " OR ")
+	name, events := formatTriggerName(namePrefix+strings.ToLower(timing+"_"+level), table), timing+" "+strings.Join(group.Events, " OR ")
 	if group.IsDeferred {
 		name += deferredTriggerSuffix
 	}
 	if table.Kind == tenancy.KindOwned {
 		level += " WHEN " + isDeletingSQL
 	}
-	return trigger{name, events, level, pg.FormatSQL(scopeSource, pg.Operands{"identity": fmt.Sprintf("%s %s ON %d", name, events, table.OID), "statements": statements})}
+	return trigger{name, events, level, pg.FormatSQL(scopeSource, pg.Operands{"identity": name + " " + events, "statements": statements})}
 }
 
 // formatTenant returns the tenant of the row called alias, also if that is an imported row whose parent has not arrived.

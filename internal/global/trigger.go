@@ -28,13 +28,18 @@ func (expected trigger) getFunctionName() string {
 	return fmt.Sprintf("global_trigger_%.16x", sha256.Sum256([]byte(expected.source)))
 }
 
+// formatTriggerName appends the table's OID, so that the table can become a partition of another with such a trigger.
+func formatTriggerName(name string, table *tenancy.Table) string {
+	return fmt.Sprintf("%s_%d", name, table.OID)
+}
+
 func (expected trigger) isDeferred() bool {
 	return strings.HasSuffix(expected.name, deferredTriggerSuffix)
 }
 
 // getMode returns the value of pg_trigger.tgenabled. Like a foreign key, a trigger on a referencing table does not fire in replica role.
 func (expected trigger) getMode() string {
-	if expected.name == referenceTriggerName || expected.name == exemptionTriggerName || isScopeTrigger(expected.name) {
+	if strings.HasPrefix(expected.name, referenceTriggerName) || strings.HasPrefix(expected.name, exemptionTriggerName) || isScopeTrigger(expected.name) {
 		return "O"
 	}
 	return "A"
@@ -224,7 +229,7 @@ func listReferenceTriggers(table *tenancy.Table) []trigger {
 	if waits == "" {
 		return nil
 	}
-	return []trigger{{referenceTriggerName, "AFTER INSERT OR UPDATE", "ROW", pg.FormatSQL(referenceSource, pg.Operands{"waits": waits})}}
+	return []trigger{{formatTriggerName(referenceTriggerName, table), "AFTER INSERT OR UPDATE", "ROW", pg.FormatSQL(referenceSource, pg.Operands{"waits": waits})}}
 }
 
 // formatHashes returns an array with a hash of each value by which referrers can name the row called alias. Values that compare as equal have one hash.
