@@ -2,7 +2,7 @@
 # In a fleet with a global table, a migration makes a tenants' table with a row trigger a partition of another one.
 # Expected: ATTACH PARTITION succeeds. CONTROL=1 gives the future partition no trigger.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/global_fixture.bash"
+. "$(dirname "$0")/../sharing/global_fixture.bash"
 start_cluster
 create_global_fixture
 run_on_cells 'CREATE TABLE event(id bigint, org int NOT NULL, year int, PRIMARY KEY (id, year)) PARTITION BY LIST (year);
