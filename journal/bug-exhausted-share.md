@@ -17,3 +17,13 @@
 **Not fixed.** `nextval` has no hook, so a `key` sequence that no column owns or has as its default, and an `UPDATE` that draws IDs, are not checked. A sequence for which no range is left is not stopped either: that would make every cell overflow with the first.
 
 **Tests.** `test/bugs/documented/exhausted-share-issues-other-cells-ids.sh`, `internal/fence/share_ends_test.go`.
+
+## Faults of this fix
+
+`test/promises` found the first, and the independent check of the fix the others.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Opposite moves restarted each other without end. | Each grant replaces a function, which counted as a schema change. | The digest omits it, like the filter. | `TestGrantIsNoSchemaChange` |
+| Inserts still failed after 60 s. | Overlapping transactions starved a lock request of 20 ms. | An exceeded share waits 10 s, and before it takes the share lock. | `documented/steady-traffic-prevents-share-grant.sh` |
+| A migration of two sequences failed with `40P01`. | The look at the reserves held one sequence's lock and waited for the next. | It gives up after 20 ms. | `migrations/reserve-poll-deadlocks-migration.sh` |

@@ -20,7 +20,7 @@ const (
 	tablesCondition = "relkind IN ('r', 'p', 'c')"
 	// The excluded functions are data: the fence replaces them for any tenant's move.
 	objectVersionsSQL = `SELECT xmin FROM relations
-		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = to_regnamespace('cellshift') AND proname NOT IN ('probe_filter', 'is_admission_current', 'are_admissions_enabled', 'is_export_expected', 'is_exporting_at', 'has_import', 'is_in_zone', 'has_fenced_rows', 'has_assignments', 'is_remapped')
+		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = to_regnamespace('cellshift') AND proname NOT IN ('probe_filter', 'is_admission_current', 'are_admissions_enabled', 'is_export_expected', 'is_exporting_at', 'has_import', 'is_in_zone', 'has_fenced_rows', 'has_assignments', 'is_remapped', 'get_share_ends')
 		UNION ALL SELECT xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
 		UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typtype IN ('e', 'd', 'r')
 		UNION ALL SELECT xmin FROM pg_enum`

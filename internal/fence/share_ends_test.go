@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/idrange/idrangetest"
@@ -110,4 +111,16 @@ func TestSequenceWithoutUnusedRangeIsNotRefused(t *testing.T) {
 	require.NoError(t, f.assignShares("cell-1"))
 	require.False(t, f.hasLowReserve())
 	f.execute(f.app, ticketInsert)
+}
+
+func TestGrantIsNoSchemaChange(t *testing.T) {
+	t.Parallel()
+	f := newShareFixture(t, ticketTable)
+	expected, err := catalog.ReadDigest(f.ctx, f.admin)
+	require.NoError(t, err)
+	f.execute(f.admin, reachShareEndSQL)
+	require.NoError(t, f.assignShares("cell-1"))
+	actual, err := catalog.ReadDigest(f.ctx, f.admin)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }

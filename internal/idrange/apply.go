@@ -40,6 +40,11 @@ const (
 	minUnlockedStepCount = 1 << 16
 	lockAttemptCount     = 5
 	lockRetryInterval    = 50 * time.Millisecond
+
+	sequenceLockTimeout      = "20ms"
+	exceededShareLockTimeout = "10s"
+	setLockTimeoutSQL        = `SELECT set_config('lock_timeout', $1, true)`
+	lockSharesSQL            = `SELECT pg_advisory_xact_lock($1)`
 )
 
 // recordSharesSQL stores each share that ends above the stored one, and moves its sequence
@@ -103,17 +108,28 @@ func applyAllocation(ctx context.Context, current *survey, decided allocation) e
 
 // applyLockedGrant blocks nextval during the jump, and discards the values that sessions have cached.
 func applyLockedGrant(ctx context.Context, current *survey, granted grant, enforcedNames []string) error {
+	lockSQL := pg.GetOwnerCommandSQL(granted.sequence.name, fmt.Sprintf(`ALTER SEQUENCE %s CACHE %d`, granted.sequence.name, granted.sequence.cacheSize), "LOCK SEQUENCE")
+	isExceeded := granted.sequence.hasExceededShare()
 	for attempt := 1; ; attempt++ {
-		batch := newExclusiveBatch()
-		batch.Queue(`SELECT set_config('lock_timeout', '20ms', true)`)
-		batch.Queue(pg.GetOwnerCommandSQL(granted.sequence.name, fmt.Sprintf(`ALTER SEQUENCE %s CACHE %d`, granted.sequence.name, granted.sequence.cacheSize), "LOCK SEQUENCE"))
+		batch := &pgx.Batch{}
+		if isExceeded {
+			// The inserts that queue behind this lock would fail anyway. Those ahead of it need the share lock for their refusal.
+			batch.Queue(setLockTimeoutSQL, exceededShareLockTimeout)
+			batch.Queue(lockSQL)
+			batch.Queue(setLockTimeoutSQL, "500ms")
+			batch.Queue(lockSharesSQL, shareLockKey)
+		} else {
+			batch.Queue(lockSharesSQL, shareLockKey)
+			batch.Queue(setLockTimeoutSQL, sequenceLockTimeout)
+			batch.Queue(lockSQL)
+		}
 		queueGrants(batch, current.holder, []grant{granted}, 0)
 		queueShareEnds(batch, enforcedNames)
 		err := current.conn.SendBatch(ctx, batch).Close()
 		if err == nil {
 			return nil
 		}
-		if !pg.HasCode(err, pgerrcode.LockNotAvailable) || attempt == lockAttemptCount {
+		if !pg.HasCode(err, pgerrcode.LockNotAvailable) || isExceeded || attempt == lockAttemptCount {
 			return fmt.Errorf("lock sequence %s: %w", granted.sequence.name, err)
 		}
 		time.Sleep(lockRetryInterval)
@@ -122,7 +138,7 @@ func applyLockedGrant(ctx context.Context, current *survey, granted grant, enfor
 
 func newExclusiveBatch() *pgx.Batch {
 	batch := &pgx.Batch{}
-	batch.Queue(`SELECT pg_advisory_xact_lock($1)`, shareLockKey)
+	batch.Queue(lockSharesSQL, shareLockKey)
 	return batch
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/pg"
@@ -36,11 +37,16 @@ func (s *sequence) hasExceededShare() bool {
 }
 
 // HasLowReserve reports whether a share that the fence enforces is due for replacement. It reads no application table, unlike AssignShares.
-func HasLowReserve(ctx context.Context, q pg.Querier) (isLow bool, err error) {
-	if err := q.QueryRow(ctx, `
+// It is false while a migration locks a sequence: a wait, with the locks of the other sequences, could deadlock that migration.
+func HasLowReserve(ctx context.Context, conn *pgx.Conn) (isLow bool, err error) {
+	batch := &pgx.Batch{}
+	batch.Queue(setLockTimeoutSQL, sequenceLockTimeout)
+	batch.Queue(`
 		SELECT COALESCE(bool_or((last_value::numeric - pg_sequence_last_value(to_regclass(sequence_name))) / (last_value::numeric - first_value) * $1 < 1), false)
 		FROM cellshift.sequence_share
-		WHERE sequence_name IN (SELECT jsonb_path_query(cellshift.get_share_ends(), '$.*.sequence_name') #>> '{}')`, reserveDivisor).Scan(&isLow); err != nil {
+		WHERE sequence_name IN (SELECT jsonb_path_query(cellshift.get_share_ends(), '$.*.sequence_name') #>> '{}')`, reserveDivisor).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&isLow) })
+	if err := conn.SendBatch(ctx, batch).Close(); err != nil && !pg.HasCode(err, pgerrcode.LockNotAvailable) {
 		return false, fmt.Errorf("read the reserves of the sequence shares: %w", err)
 	}
 	return isLow, nil

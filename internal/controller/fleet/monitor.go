@@ -199,7 +199,7 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 		if !shares.isDue() && reserves.isDue() {
 			m.runStep(ctx, "sequence reserves", reconcileTimeout, func(ctx context.Context) error {
 				defer reserves.postponeStep(time.Now(), maintenanceInterval)
-				isLow, err := idrange.HasLowReserve(ctx, s)
+				isLow, err := idrange.HasLowReserve(ctx, s.Conn)
 				if isLow {
 					shares = schedule{}
 				}
