@@ -177,6 +177,10 @@ func (t Tenant) finishCleanup() {
 	switch job.GetKind() {
 	case authorityv1.JobKind_JOB_KIND_ABORT:
 		t.setPhase(getFinalPhase(job.GetAfterError()))
+		// The aborted move was running the audit of its target's old copy, which no job could repeat after a later move.
+		if audit := t.getLatestCopyAudit(); audit.GetState() == auditInterrupted && audit.GetCell() == job.GetTarget() {
+			t.restartCopyAudit(audit)
+		}
 	case authorityv1.JobKind_JOB_KIND_PURGE:
 		t.RetainedCells, t.PartialCells = SetMembership(t.RetainedCells, job.GetTarget(), false), SetMembership(t.PartialCells, job.GetTarget(), false)
 		t.purgeNextCopy()
