@@ -140,4 +140,9 @@ LANGUAGE sql AS $$
         ownership_oid = excluded.ownership_oid, confirmation_time = excluded.confirmation_time;
 $$;
 
-DROP FUNCTION IF EXISTS cellshift.describe_server();
+-- A statement that has waited for the upgrade inside require_confirmed_server of format version 4 calls this next. Its retry runs the current code.
+CREATE OR REPLACE FUNCTION cellshift.describe_server() RETURNS cellshift.confirmed_server
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM cellshift.raise_unconfirmed('the fence was upgraded during this statement');
+END $$;
