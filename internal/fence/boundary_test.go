@@ -132,7 +132,7 @@ func TestRowMayNameAParentThatItsTransactionHasDeleted(t *testing.T) {
 	f.execute(f.app, "WITH deleted AS (DELETE FROM note WHERE id > 1001 RETURNING id) INSERT INTO history SELECT id FROM deleted")
 	f.execute(f.admin, "UPDATE cellshift.deleted_key SET deleted_at = deleted_at - interval '25 hours'")
 	require.NoError(t, (&fence.ReleasedKeyPruner{Conn: f.admin}).PruneKeys(f.ctx))
-	f.requireRefused(fence.StateForeign, "INSERT INTO history VALUES (1002)", "DELETE FROM note WHERE id = 1000; INSERT INTO history VALUES (1000), (999)")
+	f.requireRefused(fence.StateForeign, "INSERT INTO history VALUES (1002)", checkTenant2+"INSERT INTO history VALUES (1002)", "DELETE FROM note WHERE id = 1000; INSERT INTO history VALUES (1000), (999)")
 }
 
 func TestCreatorOfARowIsRecordedWhileItsOwnerIsNull(t *testing.T) {
@@ -159,8 +159,9 @@ func TestRowMayNameADeletedParentUntilItsTenantLeaves(t *testing.T) {
 	f.moveAway()
 	f.execute(f.app, "DELETE FROM note WHERE id = 1000")
 	require.NoError(t, (&fence.ReleasedKeyPruner{Conn: f.admin}).PruneKeys(f.ctx))
-	f.execute(f.app, "INSERT INTO history VALUES (1000)")
-	f.requireRefused(fence.StateForeign, "INSERT INTO history VALUES (1001)")
+	f.execute(f.app, checkTenant2+"INSERT INTO history VALUES (1000)")
+	f.requireRefused(fence.StateForeign, "INSERT INTO history VALUES (1000)", checkTenant2+"INSERT INTO history VALUES (1001)")
 	f.execute(f.admin, "UPDATE cellshift.deleted_key SET tenant = '1'")
-	f.requireRefused(fence.StateForeign, "INSERT INTO history VALUES (1000)")
+	f.requireRefused(fence.StateForeign, checkTenant2+"INSERT INTO history VALUES (1000)",
+		"SELECT set_config('cellshift.checked_tenant', '1', true); INSERT INTO history VALUES (1000)")
 }

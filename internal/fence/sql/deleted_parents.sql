@@ -1,6 +1,6 @@
 -- A transaction can write a row, such as one of a history, for a parent that it has deleted. That parent was no departed tenant's, or its
 -- deletion would have been refused. The digests of such keys are in 64 settings, so that a savepoint's rollback discards them.
--- A later transaction finds them in deleted_key, for as long as the parent's tenant is on the cell and the controllers keep the record.
+-- A later transaction of the parent's tenant finds them in deleted_key. Any other can be a stale one of a tenant that has taken the key since.
 CREATE OR REPLACE FUNCTION cellshift.get_deletion_setting(key_digest bigint) RETURNS text
 LANGUAGE sql IMMUTABLE RETURN 'cellshift.deleted_keys_' || (key_digest & 63)::text;
 
@@ -29,7 +29,8 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.is_deletion_stored(digest bigint) RETURNS boolean
 LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
 BEGIN
-    RETURN (SELECT bool_and(coalesce(cellshift.get_state(tenant), 'active') IN ('active', 'exporting')) FROM cellshift.deleted_key WHERE key_digest = digest);
+    RETURN (SELECT bool_and(coalesce(cellshift.get_state(tenant), 'active') IN ('active', 'exporting')) FROM cellshift.deleted_key
+        WHERE key_digest = digest AND tenant = cellshift.get_checked_tenant());
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.is_deleted_by_transaction(key_digest bigint) RETURNS boolean
