@@ -11,9 +11,10 @@ hides the responses that a `Query` lacks, and holds the tag back until the commi
 
 **Cost,** not measured. Such a statement appears as `execute <unnamed>` in the cell's log, and a stray `$1` in it fails with 08P01 instead of 42P02.
 
-**Second fix.** A string of several statements that begins with a query gets its first guard as an `Execute` before it. The objection above holds only for one statement: the last of several always commits.
-
-**Not fixed.** A guard that follows `BEGIN`, `SET` or a transaction's end stays in the text, and splitting the string would change `current_query()` too. It cannot precede `BEGIN`: its refusal would skip that, and the client's next statements would commit by themselves. `COPY FROM STDIN` and `FETCH` differ in the extended protocol, and keep the guard in their text.
+**Not fixed.** A string of several statements needs guards between them, and splitting it would change `current_query()` too. `COPY FROM STDIN` and `FETCH` differ in the extended protocol, and keep the guard in their text.
 So does a write on a cell with a rule: the differential test showed that the extended protocol drops the rows of a rule's `SELECT`, which the first version of this fix had missed.
 
-**Tests.** `field/current-query-includes-router-guard`, `TestQueryWithAnExecutedGuardHasTheResponsesOfADirectConnection`, `field/current-query-of-query-string-includes-router-guard`; open: `field/current-query-of-transaction-string-includes-router-guard`.
+**Second attempt, undone.** A string of several statements that begins with a query got its first guard as an `Execute` before it, since the last of several statements always commits. The script passed,
+but a commit then depended on the scanner's count of statements, and [a miscount lost a write](bug-miscounted-statement.md). A guard cannot precede `BEGIN` either: its refusal would skip that, and later statements would commit by themselves.
+
+**Tests.** `field/current-query-includes-router-guard`, `TestQueryWithAnExecutedGuardHasTheResponsesOfADirectConnection`; open: `field/current-query-of-query-string-includes-router-guard`.

@@ -69,9 +69,6 @@ func TestQueryWithAnExecutedGuardHasTheResponsesOfADirectConnection(t *testing.T
 		"UPDATE item SET n = 0 WHERE org_id = '1'",
 		"INSERT INTO label VALUES ('a'), ('a') RETURNING name, pg_notify('jobs', '')",
 		"NOTIFY jobs; INSERT INTO label VALUES ('a'), ('a')",
-		"UPDATE item SET n = 0 WHERE org_id = '1'; SELECT current_query()",
-		"SELECT 1; SELECT missing",
-		"SELECT 1; SELEC",
 		"SELECT missing, pg_notify('jobs', '') FROM item",
 		"COPY (SELECT 1, pg_notify('jobs', '')) TO STDOUT",
 	} {

@@ -51,13 +51,6 @@ func (tr *translator) sendAdmittedScript(sql string, statements []sqlscan.Statem
 	if needsGuard && len(statements) == 1 && canReplay && tr.guard.trySendBoundGuard(&statements[0], sql) {
 		needsGuard = false
 	}
-	if needsGuard && !tr.transaction.isFailed && canFollowExecutedGuard(statements) {
-		if needsProbe {
-			tr.sendInternal(replayProbeStatement, noArguments, originReplayProbe)
-		}
-		tr.guard.sendGuard(guardForm{}, canReplay)
-		needsGuard, needsProbe = false, false
-	}
 	for index := range statements {
 		info := &statements[index]
 		if needsGuard && info.Kind.AccessesData() {
@@ -97,12 +90,6 @@ func (tr *translator) sendAdmittedScript(sql string, statements []sqlscan.Statem
 	tr.backend.Output, tr.backend.Unnamed = edited.appendQuery(tr.backend.Output), nil
 	query := tr.expectResponse(wire.Query, originClient)
 	query.script, query.readsTypes = edited, readsTypes
-}
-
-// canFollowExecutedGuard reports whether the first guard of a Query can be a message of its own, which current_query() does not show.
-// PostgreSQL 18 commits the transaction of that message only if the Query has several statements, and the scanner can miscount those of a routine's body.
-func canFollowExecutedGuard(statements []sqlscan.Statement) bool {
-	return len(statements) > 1 && statements[0].Kind.AccessesData() && !statements[0].Flags.Has(sqlscan.FlagChangesCatalog)
 }
 
 // admitScript applies the script's changes of tenant, checks its statements, and attaches a backend.

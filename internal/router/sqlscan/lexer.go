@@ -78,6 +78,8 @@ type lexer struct {
 	depth  int
 	// hasBackslashEscapes is the negation of standard_conforming_strings.
 	hasBackslashEscapes bool
+	// followsEscapeString means that a constant at offset continues the previous token, and so has its escapes.
+	followsEscapeString bool
 }
 
 func isLetter(character byte) bool {
@@ -93,7 +95,8 @@ func (l *lexer) readToken() token {
 		return token{}
 	}
 	start := l.offset
-	first := l.sql[start]
+	first, hasEscapes := l.sql[start], l.hasBackslashEscapes || l.followsEscapeString
+	l.followsEscapeString = false
 	switch {
 	case isLetter(first) || isDigit(first):
 		end := start + 1
@@ -108,7 +111,7 @@ func (l *lexer) readToken() token {
 			return l.readQuoted(tokenEscapeString)
 		}
 		return token{tokenWord, l.sql[start:end]}
-	case first == '\'' && l.hasBackslashEscapes:
+	case first == '\'' && hasEscapes:
 		return l.readQuoted(tokenEscapeString)
 	case first == '\'':
 		return l.readQuoted(tokenString)
@@ -226,7 +229,7 @@ func (l *lexer) readQuoted(kind tokenKind) token {
 		case index+1 < len(l.sql) && l.sql[index+1] == delimiter:
 			index++
 		default:
-			l.offset = index + 1
+			l.offset, l.followsEscapeString = index+1, kind == tokenEscapeString
 			return token{kind, l.sql[start+1 : index]}
 		}
 	}

@@ -142,3 +142,8 @@ func TestReadOperand(t *testing.T) {
 		require.Equal(t, Operand{Text: "true"}, readOperand(&tokens), sql)
 	}
 }
+
+func TestContinuedConstantKeepsItsEscapes(t *testing.T) {
+	require.Equal(t, 1, CountStatements("SELECT E'a'\n'b' -- c\n'd\\'; e'", false))
+	require.Equal(t, 2, CountStatements("SELECT E'a',\n'b\\'; SELECT 1", false))
+}
