@@ -8,6 +8,8 @@
 
 **Cost.** One more connection while a slot is created or advanced. Where `pg_hba.conf` names only the cell's role, that keeps `REPLICATION`, since an upgrade must not stop moves.
 
+**Two faults of that fix,** found by its independent check. The second role's login was tested once per session, so moves waited after it was dropped or locked out; it is now tested every 10 s (`access/replication-role-is-not-repaired.sh`). A `gss` line for all other roles failed `cell add`, because pgx reports that without a SQLSTATE; it now counts as a refusal (`access/cell-add-fails-with-gss-default.sh`).
+
 **Not fixed: the other tables and the fence's state.** A mover writes rows, its lease check and its progress in one transaction, and so under one login. `SET ROLE` can be reset by the function, and a [restricted operation](cell-role.md) cannot cover `COPY` or a read. Refusing tables whose indexes, checks or domains call the application's functions would refuse ordinary schemas.
 
 **Not fixed: the superuser's write.** The fence must find the row's parent in the writer's transaction, and every plan for that table evaluates its indexes' expressions. With all kinds of index scan disabled, the function still ran. Another role for the lookup would change its privileges, but not the session.

@@ -35,6 +35,9 @@ const (
 // ErrLoginRefused means that a server of the cell does not admit the role.
 var ErrLoginRefused = errors.New("a server refuses its login")
 
+// unsupportedMethodPattern matches the errors of pgx for an authentication method that it lacks. They have no type.
+var unsupportedMethodPattern = regexp.MustCompile(`failed GSS auth|OAuth authentication required|AuthType\w+ is unimplemented|does not support SCRAM`)
+
 var unsafeNamePattern = regexp.MustCompile(`[^a-z0-9_]`)
 
 // createRoleSQL has the role's name, and then the quoted verifier and database. The last two grants need PostgreSQL 16.
@@ -64,7 +67,11 @@ func IsCellRole(conn *pgx.Conn) bool {
 
 // IsLoginError reports whether a server has refused a connection's role or password. A pooler reports a protocol violation.
 func IsLoginError(err error) bool {
-	return pg.HasCode(err, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InvalidPassword, pgerrcode.ProtocolViolation)
+	return pg.HasCode(err, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InvalidPassword, pgerrcode.ProtocolViolation) || isUnsupportedMethod(err)
+}
+
+func isUnsupportedMethod(err error) bool {
+	return err != nil && unsupportedMethodPattern.MatchString(err.Error())
 }
 
 // getRoleName returns a plain identifier that differs for different databases, so that their tables' owners share no role.
@@ -157,7 +164,7 @@ func formatVerifier(password string) (string, error) {
 func checkLogin(ctx context.Context, dsn domain.DSN) error {
 	hostErrors, primaryError := pg.CheckLogins(ctx, dsn)
 	for _, err := range hostErrors {
-		if IsLoginError(err) && strings.Contains(err.Error(), "pg_hba.conf") {
+		if IsLoginError(err) && strings.Contains(err.Error(), "pg_hba.conf") || isUnsupportedMethod(err) {
 			return fmt.Errorf("%w: %w", ErrLoginRefused, err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -40,14 +41,22 @@ func installReplicationRole(ctx context.Context, admin *pgx.Conn, roleDSN domain
 	return executeDDL(ctx, admin, fmt.Sprintf("ALTER ROLE %s NOREPLICATION; SELECT cellshift_admin.grant_catalog_access()", login.User))
 }
 
-// HasReplicationRole reports whether conn's role lacks REPLICATION, and the role that has it instead can log in.
-func HasReplicationRole(ctx context.Context, conn *pgx.Conn) (bool, error) {
+// NeedsReplicationRole reports whether Install should run because conn's role has no replication role that can log in.
+// With acceptsOwnPrivilege, a role that has REPLICATION itself needs none.
+func NeedsReplicationRole(ctx context.Context, conn *pgx.Conn, acceptsOwnPrivilege bool) (bool, error) {
+	var hasOwnPrivilege bool
+	if err := conn.QueryRow(ctx, "SELECT rolreplication FROM pg_roles WHERE rolname = current_user").Scan(&hasOwnPrivilege); err != nil {
+		return false, fmt.Errorf("read the role's REPLICATION privilege: %w", err)
+	}
+	if hasOwnPrivilege {
+		return !acceptsOwnPrivilege, nil
+	}
 	access, err := pg.ReadSlotAccess(ctx, conn)
 	if err != nil || !access.UsesReplicationRole() {
-		return false, err
+		return err == nil, err
 	}
-	if err = pg.ExecuteWithReplication(ctx, conn, "SELECT"); IsLoginError(err) {
-		return false, nil
+	if err = pg.ExecuteWithReplication(ctx, conn, "SELECT"); IsLoginError(err) || pg.HasCode(err, pgerrcode.InsufficientPrivilege) {
+		return true, nil
 	}
-	return err == nil, err
+	return false, err
 }

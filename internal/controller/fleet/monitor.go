@@ -163,16 +163,21 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 }
 
 func (m *monitor) runSlowLoop(ctx context.Context, s session) {
-	var maintenance, sampling, shares, reserves, predicates, role, hosts schedule
+	var maintenance, sampling, shares, reserves, predicates, role, replicationRole, hosts schedule
 	var activity activityMeter
 	releasedKeys := fence.ReleasedKeyPruner{Conn: s.Conn}
 	// A promoted standby can lack fence rows, so each session registers every tenant again.
 	registeredCount := 0
 	// A failover ends the session, so the hosts are read again only while a replaced primary has not returned as a standby.
 	primaryHostCount := 0
-	m.runStep(ctx, "replication role", reconcileTimeout, func(ctx context.Context) error { return m.checkReplicationRole(ctx, s) })
 	for !s.IsClosed() {
 		claimed := m.fleet.tenants.claimed.GetChannel()
+		if replicationRole.isDue() {
+			m.runStep(ctx, "replication role", reconcileTimeout, func(ctx context.Context) error {
+				return m.checkReplicationRole(ctx, s, replicationRole.next.IsZero())
+			})
+			replicationRole.next = time.Now().Add(roleInterval)
+		}
 		if primaryHostCount != 1 && hosts.isDue() {
 			m.runStep(ctx, "hosts", reconcileTimeout, func(ctx context.Context) (err error) {
 				defer hosts.postponeStep(time.Now(), reconcileInterval)

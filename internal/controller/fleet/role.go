@@ -157,12 +157,13 @@ func needsRoleRepair(record *authorityv1.Cell, cause error) bool {
 	return record.GetRoleDsn() != "" && (cellrole.IsLoginError(cause) || pg.HasCode(cause, pgerrcode.InsufficientPrivilege))
 }
 
-// checkReplicationRole requests a repair if the cell's role is from an earlier release, or if this primary refuses the replication role.
-func (m *monitor) checkReplicationRole(ctx context.Context, s session) error {
+// checkReplicationRole requests a repair if this primary refuses the replication role. A session's first check
+// also does so if the cell's role has REPLICATION, as after an upgrade.
+func (m *monitor) checkReplicationRole(ctx context.Context, s session, isFirstCheck bool) error {
 	if !cellrole.IsCellRole(s.Conn) {
 		return nil
 	}
-	if hasRole, err := cellrole.HasReplicationRole(ctx, s.Conn); err != nil || hasRole {
+	if isNeeded, err := cellrole.NeedsReplicationRole(ctx, s.Conn, !isFirstCheck); err != nil || !isNeeded {
 		return err
 	}
 	select {
