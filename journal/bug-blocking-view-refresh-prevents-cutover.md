@@ -10,6 +10,8 @@
 
 **Rejected.** An advisory lock, with which any role could stop all refreshes.
 
-**Cost and limits.** The trigger does not know the view, so a hold delays the refreshes of all views on the source. A refresh in replica role, or on a cell without the trigger, still ends the hold.
+**A fault of this fix,** found by its independent check. Every hold took the new lock, so a long refresh of an unrelated view prevented it (`core/unrelated-view-refresh-prevents-cutover`). A hold now takes that lock only after a blocking request has ended its first try.
+
+**Cost and limits.** The trigger does not know the view, so such a hold waits for and delays the refreshes of all views on the source. A refresh in replica role, or on a cell without the trigger, still ends the hold.
 
 **Test.** `test/bugs/core/periodic-blocking-view-refresh-prevents-cutover.sh`.

@@ -10,6 +10,8 @@
 
 **What failed.** The first version merged both cells' keys of each range, as the audit does. The last range of a partial copy covers the rest of the owner's table, which it sorted for nothing. With it, `migrations/migration-during-purge-leaves-fenced-rows` timed out in one of two runs on an overloaded machine.
 
+**Two faults of this fix,** found by its independent check. An abort never ended if the owner's enum lacked a label of the copy's keys (`migrations/abort-after-partial-enum-migration-never-ends`); such a page of keys is now preserved whole. And `CREATE TABLE IF NOT EXISTS` did not add the column to a cell of an earlier build with the same format version.
+
 **Rejected.** Refusing a migration's inserts into a copy would fail ordinary backfills of new tables. Recording each inserted key would double a backfill's writes, and still needs the comparison.
 
 **Cost and limits.** Such an abort waits for the source, and reads the copy on both cells. Rows that the owner has changed or deleted since the last round are preserved too, as are all rows with remapped IDs. Rows whose key the owner has are stored up to 64 MiB, as in the audit.

@@ -8,6 +8,8 @@
 
 **Fix.** The key stays in `cellshift.detached_parent` as a deferred record. A round resumes it when the row is logged, and each run resumes all at its start.
 
+**A gap of this fix,** found by its independent check. An old copy has no such records, so a revert still left the row behind (`core/late-immutable-row-stays-behind-at-revert`). The gate now reads the tenant's rows of each table with such a reference once, which delays a large tenant's revert.
+
 **Rejected.** Retrying every missing key in each round puts all dangling keys into the pause. Searching for the tenant's referrers of each new row needs an index that such a reference often lacks.
 
 **Cost.** If the table has an optional reference, a round in which it has a new row reads its deferred records on the target, also in the pause. A move that an earlier release has begun lacks the earlier records until its tables are verified again.

@@ -62,7 +62,8 @@ type closureGate struct {
 	// previousRowsViolation becomes the roundViolation of the round in progress.
 	previousRowsViolation *waitReason
 	// createdRowsChecker is the checker with which checkCreatedRows has passed, or nil.
-	createdRowsChecker *closure.Checker
+	createdRowsChecker       *closure.Checker
+	hasRecordedOldReferences bool
 }
 
 var closureScanWait = newWaitReason("the check of the tenant's references")
@@ -232,6 +233,9 @@ func (run *run) checkClosure(ctx context.Context) (*waitReason, error) {
 	gate.validUntil = time.Time{}
 	if gate.roundViolation != nil {
 		return gate.roundViolation, nil
+	}
+	if err := run.recordOldCopyReferences(ctx); err != nil {
+		return nil, err
 	}
 	return run.checkCreatedRows(ctx)
 }

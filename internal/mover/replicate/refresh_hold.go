@@ -20,7 +20,9 @@ const (
 	refreshHoldTimeout      = 30 * time.Second
 	refreshHoldPollInterval = 20 * time.Millisecond
 	// The lock timeout is below the default deadlock_timeout, so that a deadlock ends the hold's request and not a refresh.
-	beginRefreshHoldSQL = "SET LOCAL lock_timeout = '500ms'; SET LOCAL idle_in_transaction_session_timeout = '2s'; LOCK TABLE cellshift.view_refresh IN SHARE MODE"
+	beginRefreshHoldSQL = "SET LOCAL lock_timeout = '500ms'; SET LOCAL idle_in_transaction_session_timeout = '2s'"
+	// holdAllRefreshesSQL waits for the refreshes of all views, and delays each later one before it locks its view.
+	holdAllRefreshesSQL = "; LOCK TABLE cellshift.view_refresh IN SHARE MODE"
 	// isBlockingReadersSQL is true if a request that queues readers behind it waits for one of this session's views,
 	// or if a delayed refresh is in a transaction that already excludes a relation's readers.
 	isBlockingReadersSQL = `WITH locks AS MATERIALIZED (TABLE pg_locks) SELECT EXISTS (SELECT FROM locks AS waiter JOIN locks AS held USING (database, relation)
@@ -28,6 +30,8 @@ const (
 		OR EXISTS (SELECT FROM locks AS waiter JOIN locks AS held USING (pid, database) JOIN pg_class ON pg_class.oid = held.relation AND relpersistence <> 't'
 			WHERE waiter.relation = 'cellshift.view_refresh'::regclass AND NOT waiter.granted AND held.mode = 'AccessExclusiveLock')`
 )
+
+var errBlockingReaders = errors.New("a migration, or a refresh that is not concurrent, waits for a view")
 
 // refreshHold delays the source's refreshes of materialized views, so that the target's can catch up with them. It delays no reader.
 type refreshHold struct {
@@ -57,7 +61,12 @@ func (run *run) serveRefreshHolds(ctx context.Context) {
 			return
 		case viewNames := <-run.refreshHold.requests:
 			run.Logger.Info("holding the source's refreshes", "views", viewNames)
-			err := run.source.Snapshots.Use(ctx, func(conn *pgx.Conn) error { return run.refreshHold.holdViews(ctx, conn, viewNames) })
+			err := run.source.Snapshots.Use(ctx, func(conn *pgx.Conn) error {
+				if err := run.refreshHold.holdViews(ctx, conn, beginRefreshHoldSQL, viewNames); !errors.Is(err, errBlockingReaders) {
+					return err
+				}
+				return run.refreshHold.holdViews(ctx, conn, beginRefreshHoldSQL+holdAllRefreshesSQL, viewNames)
+			})
 			if ctx.Err() == nil {
 				run.Logger.Warn("the hold of the source's refreshes has ended before a cutover", "error", err)
 			}
@@ -70,10 +79,10 @@ func (run *run) serveRefreshHolds(ctx context.Context) {
 }
 
 // holdViews returns only with an error.
-func (hold *refreshHold) holdViews(ctx context.Context, conn *pgx.Conn, viewNames []string) error {
+func (hold *refreshHold) holdViews(ctx context.Context, conn *pgx.Conn, beginSQL string, viewNames []string) error {
 	for deadline := time.Now().Add(refreshHoldTimeout); ; {
 		err := pgx.BeginFunc(ctx, conn, func(transaction pgx.Tx) error {
-			_, err := transaction.Exec(ctx, beginRefreshHoldSQL)
+			_, err := transaction.Exec(ctx, beginSQL)
 			for index := 0; index < len(viewNames) && err == nil; index++ {
 				// LOCK does not accept a materialized view. Parsing this query takes a ROW SHARE lock until the end of the transaction.
 				_, err = conn.PgConn().Prepare(ctx, "", "SELECT FROM "+viewNames[index]+" FOR SHARE", nil)
@@ -96,7 +105,7 @@ func (hold *refreshHold) waitForHoldEnd(ctx context.Context, conn *pgx.Conn) err
 			return err
 		}
 		if isBlockingReaders {
-			return errors.New("a migration, or a refresh that is not concurrent, waits for a view")
+			return errBlockingReaders
 		}
 		if hold.isTargetRefreshing.Load() {
 			deadline = time.Now().Add(refreshHoldTimeout)

@@ -88,3 +88,8 @@ func (catalog *Catalog) listDeferrableReferences(parent *Table) map[string]*refe
 	}
 	return references
 }
+
+// HasDeferrableReference reports whether a row of the table can name a shared row that does not exist.
+func (table *Table) HasDeferrableReference() bool {
+	return slices.ContainsFunc(table.references, func(reference *reference) bool { return reference.link == nil && !reference.isRequired })
+}

@@ -7,6 +7,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 )
@@ -45,6 +48,10 @@ func (pair Pair) lookUpPage(ctx context.Context, table *transfer.Table, page map
 		fromSQL = table.Source.GetKeysSQL(keys)
 	}
 	found, err := pair.Source.getKeyChecksums(ctx, table, table.Source, fromSQL, keys)
+	// After a migration of only one cell, the source's type can lack one of the keys.
+	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && pgerrcode.IsDataException(serverError.Code) {
+		found, err = nil, nil
+	}
 	for index := 0; index < len(keys) && err == nil; index++ {
 		switch key := keys[index]; {
 		case found[key].rowCount == 0:
