@@ -17,3 +17,6 @@ A table's locks and statistics show a read, but not whether the trigger or an ea
 
 Also open: each deletion with such a trigger repeats the copy's verification (`returning-trigger-of-global-deletion-repeats-verification`, marked as expected to fail).
 Undoing its writes afterwards would need their old rows, and those of their cascades. The home cannot repeat a client's transaction, so a trigger that finds its own row with a query can fail there while a copy is exempt.
+
+Also open: `SET CONSTRAINTS name IMMEDIATE` leaves the deferred scope triggers pending, so a later `ALTER TABLE` of the deleting transaction fails (`migrations/deferred-scope-trigger-fails-alter-table`, marked as expected to fail).
+They cannot share that name. Without them, the home would again refuse every deletion whose deferred trigger writes an old copy, which is worse.
