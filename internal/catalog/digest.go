@@ -23,6 +23,7 @@ const (
 		UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace = to_regnamespace('cellshift') AND proname NOT IN ('probe_filter', 'is_admission_current', 'are_admissions_enabled', 'is_export_expected', 'is_exporting_at', 'has_import', 'is_in_zone', 'has_fenced_rows', 'has_assignments', 'is_remapped', 'get_share_ends')
 		UNION ALL SELECT xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
 		UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typtype IN ('e', 'd', 'r')
+		UNION ALL SELECT xmin FROM pg_event_trigger WHERE evtname IN ('cellshift_ddl_command_end', 'cellshift_sql_drop')
 		UNION ALL SELECT xmin FROM pg_enum`
 	// replicaWriteSQL selects the time from which no link counts as enforced, or NULL. It has no row on a cell without the fence.
 	replicaWriteSQL = `SELECT nullif(pg_sequence_last_value(oid), 0)::text::xid FROM pg_class WHERE relname = 'replica_write' AND relnamespace = to_regnamespace('cellshift')`
