@@ -19,6 +19,8 @@
 **Cost.** An unlisted standby refuses guarded direct reads, and a restarted one does until a controller has reached it, normally within 5 s. The pause has one more round trip to the source and one to each of its listed standbys.
 The coordinator logs in to each host of a cell with standbys every 5 s. Routers' standby reads are unaffected.
 
+**A regression,** found by the check of this fix: the coordinator compared the hosts with its own memory of the record, so a restored dump left a standby refusing for good. It now compares them with the table (`operator/restored-dump-unlists-standby`).
+
 **Limit.** A standby that is removed from the DSN while it is cut off keeps its row until it notices the cut.
 
 **Tests.** `test/bugs/documented/cut-off-unlisted-standby-passes-check-owner.sh`, `cut-off-cascading-standby-passes-check-owner.sh`, `TestStandbyOfAManagedCellServesOnlyWhatItHasReceived`.

@@ -11,10 +11,11 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// recordStandbysSQL takes all addresses, and for each the start time of its standby or NULL. Its commit waits for no standby.
+// recordStandbysSQL takes all addresses, and for each the start time of its standby or NULL. It writes nothing if the rows are current, and its commit waits for no standby.
 const recordStandbysSQL = `
 	WITH deleted AS (DELETE FROM cellshift.listed_standby WHERE address <> ALL ($1::text[])), inserted AS (
 		INSERT INTO cellshift.listed_standby SELECT * FROM unnest($1::text[], $2::timestamptz[]) AS host(address, start_time) WHERE start_time IS NOT NULL
+		EXCEPT SELECT address, start_time FROM cellshift.listed_standby
 		ON CONFLICT (address) DO UPDATE SET start_time = excluded.start_time)
 	SELECT set_config('synchronous_commit', 'local', true)`
 

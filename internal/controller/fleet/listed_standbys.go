@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"context"
-	"maps"
 
 	"github.com/jackc/pgerrcode"
 
@@ -11,24 +10,23 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// runStandbyLoop records the standbys of the cell's DSN in the cell, and again after each restart or promotion of a host.
+// runStandbyLoop keeps the cell's record of the standbys in its DSN current. A restart, a promotion or a restore can outdate it.
 // It is a loop of its own because a silent host delays it.
 func (m *monitor) runStandbyLoop(ctx context.Context) {
-	var recorded map[string]pg.ServerStart
+	isRecorded := false
 	for ; ctx.Err() == nil; authority.Sleep(ctx, reconcileInterval) {
 		starts, err := pg.ReadServerStarts(ctx, m.dsn)
 		m.runStep(ctx, "standbys", reconcileTimeout, func(ctx context.Context) error {
-			if err != nil || recorded != nil && maps.Equal(starts, recorded) {
+			if err != nil || isRecorded && len(starts) == 0 {
 				return err
 			}
-			recorded = nil
 			var writeErr error
 			// The step "connect" reports an unreachable primary.
 			if m.fleet.useCell(ctx, m.name, func(s session) error {
 				writeErr = fence.RecordListedStandbys(ctx, s.Conn, starts)
 				return writeErr
 			}) == nil {
-				recorded = starts
+				isRecorded = true
 			}
 			if pg.HasCode(writeErr, pgerrcode.UndefinedTable) {
 				return nil // The schema has an earlier format version.
