@@ -8,6 +8,8 @@
 
 **Fix.** Such a round bisects the keys that the target has, commits those that do not collide, and evicts the rest. It spools them first, because a key from a listing is not in the log. Once the copy is complete, it also releases the claims that no row has or names. The round still checks its references, since its repetition no longer lists a departed parent's descendants.
 
+**A gap of this fix,** found by its independent check. If neither move was paused, one could release a key between the other's collision and its search for the key's tenant, and the collision counted as permanent (`ownership/concurrent-exchange-of-parent-rows-fails-move`). It is now retried, and the 30 s start again after each applied round.
+
 **Rejected.** Evicting all of the round's rows is simpler, but an old copy would lack them for as long as the other move is paused.
 
 **Cost and limits.** The copy lacks the colliding rows until the other move has caught up; after 64 bisections, whole parts are evicted. A move that needs a parent key still fails if the other move is paused or copying for 30 s.

@@ -86,6 +86,9 @@ func isWaitedFor(err error) bool {
 
 func (classifier *errorClassifier) recordError(err error, progress *cellshiftv1.Progress, now time.Time) errorSeries {
 	kind, stepCount, isReady := getErrorKind(err), countSteps(progress), progress.GetVerification() != nil
+	if errors.Is(err, transfer.ErrClaimedKey) { // A collision after an applied round is a new one.
+		kind.code, stepCount = "claimed key", stepCount+progress.GetChangesApplied()
+	}
 	series := classifier.series[kind]
 	// Other chunks can be copied between the recurrences of a refused row.
 	hasProgressed := stepCount > series.stepCount && !transfer.IsDataError(err)

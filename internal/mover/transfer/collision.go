@@ -48,6 +48,10 @@ func (applier *Applier) classifyCollision(ctx context.Context, err error) error 
 	}); queryErr != nil {
 		return fmt.Errorf("find the tenant of a colliding row: %w", queryErr)
 	}
+	if collision.isParentKey && len(others) > 0 && (owner == "" || owner == applier.Lease.Tenant) {
+		// Another move can have released the key since the collision. The cause is not wrapped, because it is an ErrUnmovable.
+		return fmt.Errorf("%w, or of no tenant: %s", ErrClaimedKey, err.Error())
+	}
 	if !slices.Contains(others, owner) {
 		return err
 	}
