@@ -13,7 +13,7 @@ const (
 	moverLockClass = "1129533526"
 
 	// markMoverSQL shows moverParameter to other sessions, as a lock that nothing requests in a conflicting mode. It does nothing without that parameter.
-	markMoverSQL = `SELECT pg_advisory_lock_shared(` + moverLockClass + `, hashtext(current_setting('` + moverParameter + `', true)))`
+	markMoverSQL = `SELECT pg_catalog.pg_advisory_lock_shared(` + moverLockClass + `, pg_catalog.hashtext(pg_catalog.current_setting('` + moverParameter + `', true)))`
 )
 
 // AddMoverKey returns a DSN whose sessions EndStalledMoverSessions attributes to the mover with moverKey.
