@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -63,7 +64,7 @@ func (r *run) findSettingDependentIndexes(ctx context.Context, source *pgx.Conn)
 		return nil, err
 	}
 	for _, index := range indexes {
-		parameter, err := indexProbe{index, source, contexts[index.TableOID].WithApplicationCode().WithCatalogFirst()}.findUnsafeParameter(ctx)
+		parameter, err := indexProbe{index, indexes, source, contexts[index.TableOID].WithApplicationCode().WithCatalogFirst()}.findUnsafeParameter(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("evaluate index %s on cell %s: %w", index.QualifiedName, r.SourceName, err)
 		}
@@ -79,8 +80,9 @@ func (r *run) findSettingDependentIndexes(ctx context.Context, source *pgx.Conn)
 // indexProbe evaluates an index for a sample of its table's rows, whoever owns them.
 type indexProbe struct {
 	applicationIndex
-	conn  *pgx.Conn
-	scope pg.ExpressionContext
+	allIndexes []applicationIndex
+	conn       *pgx.Conn
+	scope      pg.ExpressionContext
 }
 
 // findUnsafeParameter returns "" if the entries depend on no parameter, or if the index has those of the owner's settings.
@@ -133,7 +135,16 @@ func (probe indexProbe) hasOwnerEntries(ctx context.Context, sampleSQL string) (
 		return false, nil
 	}
 	// Any other plan would only compute the expressions again.
-	return err == nil && strings.Contains(rows[0][0], `"Index Name": "`+probe.Name+`"`) && rows[1][0] == "t", err
+	return err == nil && rows[1][0] == "t" && slices.ContainsFunc(probe.allIndexes, func(scanned applicationIndex) bool {
+		return scanned.hasExpressionsOf(probe.applicationIndex) && strings.Contains(rows[0][0], `"Index Name": "`+scanned.Name+`"`)
+	}), err
+}
+
+// hasExpressionsOf reports whether index is a B-tree with each key of other that is not a plain column. The planner can prefer it to other.
+func (index applicationIndex) hasExpressionsOf(other applicationIndex) bool {
+	return index.IsBtree && index.TableOID == other.TableOID && !slices.ContainsFunc(other.Expressions, func(expression string) bool {
+		return strings.Count(expression, "(") > 1 && !slices.Contains(index.Expressions, expression)
+	})
 }
 
 // runScript runs script under one snapshot and in the table's expression context, rolls it back, and returns the rows of all its statements.
