@@ -68,7 +68,7 @@ func TestPrintedRemediesOfCollisionsWork(t *testing.T) {
 		INSERT INTO priority VALUES (4, 2, NULL)`,
 		`INSERT INTO org VALUES (3); INSERT INTO proj (org) VALUES (3); INSERT INTO setting VALUES (1, 3); INSERT INTO contact VALUES (2, 3, 'a@example.org');
 		INSERT INTO priority VALUES (4, NULL, NULL)`)
-	const file = "root: {table: org, key: id}\ndefault_columns: [org]\nreferences: [{from: priority, column: org, to: none}]\ntables:\n  users: shared\n  priority_name: {parent: {column: priority, table: priority}}\n"
+	const file = "root: {table: org, key: id}\ndefault_columns: [org]\ntables:\n  users: shared\n  priority_name: {parent: {column: priority, table: priority}}\n"
 	c.RegisterCells(file)
 
 	t.Log("no remap changes an email address, and a new database lacks a built-in row that references a user")
@@ -80,6 +80,9 @@ func TestPrintedRemediesOfCollisionsWork(t *testing.T) {
 
 	t.Log("the new database has the source's other built-in rows, also if the target uses one of the tenant's keys for its own")
 	pgtest.Exec(t, c.GetAppDSN(1), `UPDATE priority SET id = 4 WHERE id = 5; UPDATE proj SET priority = 1 WHERE org = 2`)
+	omission := requireRefusal(t, c, "move", "plan", "2", "--to", "cell-2", "--on-collision", "isolate")
+	require.Contains(t, omission, "such as (id)=(3)")
+	require.Zero(t, applyTenancy(c, file+"references:\n  "+findSubmatch(t, "references: `(- [^`]*)`", omission)).ExitCode)
 	runPrintedCommand(t, c, refusal, "isolate")
 	require.Equal(t, "1 2 4/2 low", pgtest.QueryValue[string](t, c.GetTenantDSN(1, "2"),
 		`SELECT string_agg(concat_ws('/', id, org), ' ' ORDER BY id) || ' ' || (SELECT string_agg(name, ' ') FROM priority_name) FROM priority`))

@@ -1,6 +1,7 @@
 package closure
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,13 +25,23 @@ func (checker *Checker) CheckNullOwners(ctx context.Context, table *tenancy.Tabl
 	return checker.checkNullOwners(ctx, table, fromSQL)
 }
 
+// CheckOmittedNullOwners is CheckNullOwners for a target that will be a new database, which gets only the source's built-in rows.
+func (checker *Checker) CheckOmittedNullOwners(ctx context.Context, table *tenancy.Table, filter tenancy.RowFilter) ([]Violation, error) {
+	fromSQL := fmt.Sprintf("FROM %s %s WHERE %s AND (%s) IS NOT TRUE", table.GetRelation(), alias, filter(alias), cmp.Or(table.GetBuiltInPredicate(alias), "false"))
+	return checker.checkBuiltInRows(ctx, table, checker.restrictToPossiblyWritten(table, fromSQL), map[builtInRow]bool{}, 0)
+}
+
 // checkNullOwners accepts a row of fromSQL that another tenant has created, and a built-in row, which the target has too.
 func (checker *Checker) checkNullOwners(ctx context.Context, table *tenancy.Table, fromSQL string) ([]Violation, error) {
+	return checker.checkBuiltInRows(ctx, table, checker.restrictToPossiblyWritten(table, fromSQL), map[builtInRow]bool{}, maxBuiltInRows)
+}
+
+func (checker *Checker) restrictToPossiblyWritten(table *tenancy.Table, fromSQL string) string {
 	key := table.GetAssignmentKey(alias)
-	return checker.checkBuiltInRows(ctx, table, pg.FormatSQL("@from@ AND @has_null_owner@ AND (@own_record@ IS NOT NULL OR @creator@ IS NULL AND NOT (@may_dangle@))", pg.Operands{
+	return pg.FormatSQL("@from@ AND @has_null_owner@ AND (@own_record@ IS NOT NULL OR @creator@ IS NULL AND NOT (@may_dangle@))", pg.Operands{
 		"from": fromSQL, "has_null_owner": table.GetNullOwnerPredicate(alias), "may_dangle": checker.getDanglingEndPredicate(table),
 		"own_record": table.GetCreatorExpression(key, checker.Tenant), "creator": table.GetCreatorExpression(key, ""),
-	}), map[builtInRow]bool{})
+	})
 }
 
 type builtInRow struct {
@@ -38,10 +49,10 @@ type builtInRow struct {
 	key   changelog.Key
 }
 
-// checkBuiltInRows requires that the target has the rows of fromSQL that need an owner, and their descendants without one.
-func (checker *Checker) checkBuiltInRows(ctx context.Context, table *tenancy.Table, fromSQL string, isVisited map[builtInRow]bool) ([]Violation, error) {
+// checkBuiltInRows requires that the target has the rows of fromSQL that need an owner, and their descendants without one. More than maxRowCount are a violation.
+func (checker *Checker) checkBuiltInRows(ctx context.Context, table *tenancy.Table, fromSQL string, isVisited map[builtInRow]bool, maxRowCount int) ([]Violation, error) {
 	results, err := checker.Source.runScript(ctx, "", []string{
-		fmt.Sprintf("%s%s AND %s LIMIT %d", selectHashesAndKey(table, nil), fromSQL, table.GetNeedsOwnerPredicate(alias), maxBuiltInRows+1),
+		fmt.Sprintf("%s%s AND %s LIMIT %d", selectHashesAndKey(table, nil), fromSQL, table.GetNeedsOwnerPredicate(alias), maxRowCount+1),
 	})
 	if err != nil {
 		return nil, err
@@ -56,7 +67,7 @@ func (checker *Checker) checkBuiltInRows(ctx context.Context, table *tenancy.Tab
 		return nil, nil
 	}
 	differentKeys := rows.keys
-	if len(results[0]) <= maxBuiltInRows {
+	if len(results[0]) <= maxRowCount {
 		// Each cell's migration inserts a built-in row at another time.
 		columns := slices.DeleteFunc(listComparedColumns(table), func(column tenancy.Column) bool { return strings.HasPrefix(column.Type, "timestamp") })
 		if differentKeys, err = checker.listDifferentKeys(ctx, rows, columns); err != nil {
@@ -83,7 +94,7 @@ func (checker *Checker) checkBuiltInChildren(ctx context.Context, parents writte
 			pg.Operands{
 				"child": child.GetRelation(), "alias": alias, "parents": parents.getFromSQL(parents.table), "parent": parentAlias, "condition": link.GetCondition(alias),
 				"join": link.GetJoinCondition(alias, parentAlias), "owner": child.GetOwnerExpression(alias), "may_dangle": checker.getDanglingEndPredicate(child),
-			}), isVisited)
+			}), isVisited, maxBuiltInRows)
 		if err != nil || len(violations) > 0 {
 			return violations, err
 		}

@@ -40,3 +40,27 @@ func (r *run) checkEventTriggers(ctx context.Context) (problems []*problem, err 
 	})
 	return problems, err
 }
+
+// canCreateEventTriggersSQL is true if the cell has a superuser's DSN, or if its role owns the event triggers.
+const canCreateEventTriggersSQL = `SELECT to_regnamespace('cellshift_admin') IS NOT NULL
+	OR EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cellshift_sql_drop' AND pg_has_role(evtowner, 'MEMBER'))`
+
+// checkIsolatedEventTriggers refuses an isolation whose new database checkEventTriggers would refuse.
+func (r *run) checkIsolatedEventTriggers(ctx context.Context) ([]*problem, error) {
+	if !r.needsIsolation {
+		return nil, nil
+	}
+	var isWaived, canCreate bool
+	err := r.sessions.useSession(ctx, func(current session) error {
+		if err := current.source.QueryRow(ctx, eventTriggersSQL).Scan(nil, &isWaived); err != nil {
+			return err
+		}
+		return current.target.QueryRow(ctx, canCreateEventTriggersSQL).Scan(&canCreate)
+	})
+	if err != nil || isWaived || canCreate {
+		return nil, err
+	}
+	return []*problem{newBlocker("privileges", fmt.Sprintf("the role of cell %s cannot create the fence's event triggers in a new database", r.TargetName),
+		fmt.Sprintf("repeat `cellshift cell add` with a superuser's DSN; or run on cell %s: `UPDATE cellshift.installation SET waives_event_triggers = true`, "+
+			"and after the move, as a superuser in the new database: `SELECT cellshift.create_event_triggers()`", r.SourceName))}, nil
+}

@@ -20,9 +20,6 @@ func CheckNullOwners(ctx context.Context, request Request) ([]*cellshiftv1.Probl
 
 // checkNullOwners refuses rows whose owner columns are NULL. No chunk and no round reads them, and the tenant can give them their owner after the move.
 func (r *run) checkNullOwners(ctx context.Context) ([]*problem, error) {
-	if r.needsIsolation { // The target will be a new database.
-		return nil, nil
-	}
 	checker := &closure.Checker{
 		Tenant: r.Tenant, IsRevert: r.IsRevert,
 		Source: closure.Cell{Name: r.SourceName, Schema: r.SourceSchema, Pool: r.Source},
@@ -51,9 +48,13 @@ func (r *run) scanNullOwners(ctx context.Context, checker *closure.Checker, tabl
 		ranges, err = keySet{table: table, relation: table.GetRelation(), rowFilter: predicate, expressions: []string{"true"}}.splitIntoRanges(ctx, conn)
 		return err
 	})
+	checkRange := checker.CheckNullOwners
+	if r.needsIsolation {
+		checkRange = checker.CheckOmittedNullOwners
+	}
 	for index := 0; index < len(ranges) && err == nil && len(violations) == 0; index++ {
 		err = r.sessions.useCapacity(ctx, func() (err error) {
-			violations, err = checker.CheckNullOwners(ctx, table, ranges[index])
+			violations, err = checkRange(ctx, table, ranges[index])
 			return err
 		})
 	}

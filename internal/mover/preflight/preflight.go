@@ -114,7 +114,7 @@ func Run(ctx context.Context, request Request) (*cellshiftv1.Plan, error) {
 		if request.Thorough {
 			rowChecks = append(rowChecks, (*run).checkIndexes)
 		}
-		rowProblems, rowErr = current.runRowStages(rowContext, []check{(*run).checkEventTriggers, (*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample, (*run).checkIsolation, (*run).checkNullOwners})
+		rowProblems, rowErr = current.runRowStages(rowContext, []check{(*run).checkEventTriggers, (*run).checkRemap, (*run).loadTargetCatalog, (*run).checkSharedRows}, rowChecks, []check{(*run).checkSample, (*run).checkIsolation, (*run).checkIsolatedEventTriggers, (*run).checkNullOwners})
 	}
 	err = cmp.Or(fenceCheck.Wait(), err)
 	if err == nil && len(fenceProblems) > 0 {
