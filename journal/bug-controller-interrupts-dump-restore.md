@@ -8,3 +8,5 @@ is confirmed; otherwise a dropped event trigger would make a cell unreachable in
 
 An unpopulated materialized view would mark the end on every cell, but an application's job that refreshes all views would fail on it. So on a cell without a superuser's DSN, the publication still marks the end.
 The cost: a dump that is restored without its event triggers needs `cell add`, as the error says. The test is `operator/controller-interrupts-end-of-dump-restore`.
+
+The first version exempted earlier formats, which is every backup just after an upgrade. The check of the fix found that: `operator/controller-interrupts-restore-of-earlier-dump`.

@@ -2,6 +2,7 @@ package fence
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgerrcode"
@@ -21,12 +22,13 @@ func NeedsConfirmation(ctx context.Context, conn *pgx.Conn) (isNeeded bool, err 
 }
 
 // IsUnconfirmedDump reports whether the database, or its schema cellshift, has been created again since ConfirmServer.
-// While that record is not loaded, it compares the database with cellID. It is false for a schema of an earlier format version.
-func IsUnconfirmedDump(ctx context.Context, conn *pgx.Conn, cellID string) (isDump bool, err error) {
-	err = conn.QueryRow(ctx, `SELECT coalesce(
-		(SELECT database_id <> cellshift.get_database_id() OR ownership_oid <> 'cellshift.ownership'::regclass FROM cellshift.confirmed_server),
-		cellshift.get_database_id() <> $1)`, cellID).Scan(&isDump)
-	if err != nil && !pg.HasCode(err, pgerrcode.UndefinedFunction, pgerrcode.UndefinedTable, pgerrcode.UndefinedColumn) {
+// While that record is not loaded, or has an earlier format version, the result is hasNewID.
+func IsUnconfirmedDump(ctx context.Context, conn *pgx.Conn, hasNewID bool) (isDump bool, err error) {
+	err = conn.QueryRow(ctx, `SELECT database_id <> cellshift.get_database_id() OR ownership_oid IS DISTINCT FROM 'cellshift.ownership'::regclass
+		FROM cellshift.confirmed_server`).Scan(&isDump)
+	if errors.Is(err, pgx.ErrNoRows) || pg.HasCode(err, pgerrcode.UndefinedFunction, pgerrcode.UndefinedTable, pgerrcode.UndefinedColumn) {
+		return hasNewID, nil
+	} else if err != nil {
 		return false, fmt.Errorf("read cellshift.confirmed_server: %w", err)
 	}
 	return isDump, nil

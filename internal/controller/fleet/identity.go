@@ -110,7 +110,7 @@ func checkCellDatabase(ctx context.Context, s session, record *authorityv1.Cell)
 	isPartial := !hasConstraints || !hasPublication && identity.physicalID != record.GetIdentity()
 	// In any database but a restored dump, the installation replaces what is missing.
 	if !isPartial && (!hasPublication || !hasEventTriggers && record.GetRoleDsn() != "") {
-		if isPartial, err = fence.IsUnconfirmedDump(ctx, s.Conn, record.GetIdentity()); err != nil {
+		if isPartial, err = fence.IsUnconfirmedDump(ctx, s.Conn, identity.physicalID != record.GetIdentity()); err != nil {
 			return err
 		}
 	}

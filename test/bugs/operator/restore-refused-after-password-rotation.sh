@@ -10,8 +10,10 @@ run_sql "$CELL_2_DSN" "CREATE ROLE cellshift LOGIN REPLICATION BYPASSRLS PASSWOR
   GRANT app, pg_read_all_stats, pg_signal_backend TO cellshift; GRANT CREATE ON DATABASE app TO cellshift;
   GRANT SET ON PARAMETER session_replication_role, deadlock_timeout, wal_compression TO cellshift;
   GRANT EXECUTE ON FUNCTION pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid, pg_replication_origin_session_setup TO cellshift" || exit
+superuser_dsn=$CELL_2_DSN
 CELL_2_DSN=postgres://cellshift:first@${CELL_2_DSN#*@}
 register_cells 2>/dev/null
+run_sql "$superuser_dsn" "SELECT cellshift.create_event_triggers()" >/dev/null 2>&1 && cellshift cell add cell-2 --dsn "$CELL_2_DSN" >/dev/null 2>&1 || exit
 cellshift backup "$work_directory/backup" >/dev/null || exit
 if [ -z "${CONTROL:-}" ]; then
   run_sql "$CELL_2_DSN" "ALTER ROLE cellshift PASSWORD 'second'" || exit
