@@ -29,10 +29,10 @@ func TestSourceStaysWithinTheWALBudgetWhileTheTargetIsDown(t *testing.T) {
 	for name, killsMovers := range map[string]bool{"movers-alive": false, "movers-dead": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			budget, budgetCount := selectSize[int64](8<<20, 128<<20), int64(outageBudgetCount)
+			budget := selectSize[int64](8<<20, 128<<20)
 			if *testcluster.ChecksTimeLimits && !*isLong {
 				// The controllers drop a slot at 90% of the budget, so the rest must hold the WAL of the time between two checks.
-				budget, budgetCount = 128<<20, 2
+				budget = 32 << 20
 			}
 			e := newEnvironment(t, environmentOptions{cluster: []testcluster.Option{testcluster.WithSetting("max_slot_wal_keep_size", fmt.Sprint(2*budget>>20, "MB"))}})
 			clients := e.startTraffic(selectSize(100.0, 1000.0))
@@ -44,7 +44,7 @@ func TestSourceStaysWithinTheWALBudgetWhileTheTargetIsDown(t *testing.T) {
 			}
 
 			outageStart := time.Now()
-			maxRetained := e.writeWAL(budgetCount*budget, budget)
+			maxRetained := e.writeWAL(outageBudgetCount*budget, budget)
 			outageEnd := time.Now()
 			e.waitForService(clients)
 			e.StartAll()
