@@ -12,7 +12,9 @@
 
 Wrong guess: that such a trigger would succeed once a round had removed the rows that it reads.
 
-Still open: a trigger that reads a local table under a computed name loses what it writes to an old copy (`computed-local-read-loses-write`, marked as expected to fail).
+The home also lost what a trigger had read from a local table under a computed name (`computed-local-read-loses-write`). If any deletion trigger uses `EXECUTE`, it again refuses writes to a copy until the purge. That first passed only by timing: an exempt copy skipped the write before the fence saw it.
+
+Still open: the same on a replica (`computed-local-read-loses-write-on-replica`, marked as expected to fail).
 A table's locks and statistics show a read, but not whether the trigger or an earlier statement made it, and a refusal on a replica stops it.
 
 Also open: each deletion with such a trigger repeats the copy's verification (`returning-trigger-of-global-deletion-repeats-verification`, marked as expected to fail).

@@ -70,6 +70,8 @@ BEGIN
         RETURN cellshift.is_global_replicator();
     ELSIF scope IS NULL OR NOT EXISTS (TABLE cellshift.global_state) THEN
         RETURN false;
+    ELSIF NOT cellshift.is_global_replicator() AND cellshift.has_dynamic_deletion_trigger() THEN
+        RETURN false;
     ELSIF scope = 'tentative' THEN
         PERFORM set_config('cellshift.trigger_scopes', (cellshift.get_trigger_scopes() || jsonb_build_object(-cellshift.find_scope_depth(), tenant_key))::text, true);
     ELSIF scope = 'changed' THEN
@@ -113,17 +115,33 @@ BEGIN
     SELECT regexp_replace(source COLLATE "default", E'--[^\n]*', '', 'g') FROM called;
 END $$;
 
+-- True if the source of a global table's deletion trigger, or of a function that it calls, matches pattern.
+CREATE OR REPLACE FUNCTION cellshift.matches_deletion_trigger(pattern text) RETURNS boolean
+LANGUAGE plpgsql SET jit = off AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM cellshift.global_table, cellshift.list_members(relation) AS member,
+            LATERAL (SELECT tgfoid FROM pg_trigger WHERE tgrelid = member AND tgtype & 8 <> 0 AND NOT tgisinternal
+                AND (SELECT pronamespace <> 'cellshift'::regnamespace FROM pg_proc WHERE pg_proc.oid = tgfoid) OFFSET 0) AS triggers,
+            cellshift.list_called_sources(tgfoid) AS source
+        WHERE source ~* pattern);
+END $$;
+
+-- True if check_global_deletion_writes cannot see all that a deletion's trigger reads. The setting keeps the answer for the transaction.
+CREATE OR REPLACE FUNCTION cellshift.has_dynamic_deletion_trigger() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN coalesce(nullif(current_setting('cellshift.has_dynamic_deletion_trigger', true), ''),
+        set_config('cellshift.has_dynamic_deletion_trigger', cellshift.matches_deletion_trigger(E'\\mexecute\\M')::text, true));
+END $$;
+
 -- False if a global table's deletion trigger may depend on the result of its own write. An exempt copy then takes those writes, and is verified again.
 -- The setting keeps the answer for the transaction. The replicator assigns it after a failure.
 CREATE OR REPLACE FUNCTION cellshift.can_skip_trigger_writes() RETURNS boolean
 LANGUAGE plpgsql SET jit = off AS $$
 BEGIN
-    RETURN coalesce(nullif(current_setting('cellshift.skips_trigger_writes', true), ''), set_config('cellshift.skips_trigger_writes', (NOT EXISTS (
-        SELECT FROM cellshift.global_table, cellshift.list_members(relation) AS member,
-            LATERAL (SELECT tgfoid FROM pg_trigger WHERE tgrelid = member AND tgtype & 8 <> 0 AND NOT tgisinternal
-                AND (SELECT pronamespace <> 'cellshift'::regnamespace FROM pg_proc WHERE pg_proc.oid = tgfoid) OFFSET 0) AS triggers,
-            cellshift.list_called_sources(tgfoid) AS source
-        WHERE source ~* E'\\m(returning|found|row_count|strict|currval|lastval|while|exit)\\M'))::text, true));
+    RETURN coalesce(nullif(current_setting('cellshift.skips_trigger_writes', true), ''), set_config('cellshift.skips_trigger_writes',
+        (NOT cellshift.matches_deletion_trigger(E'\\m(returning|found|row_count|strict|currval|lastval|while|exit|execute)\\M'))::text, true));
 END $$;
 
 -- The names of the tables that a function, or one that it calls, reads or writes, as far as their source shows.

@@ -17,6 +17,7 @@ delete_user() { if run_on_home "DELETE FROM users"; then acknowledged_credit=50;
 [ "${CONTROL:-0}" = 1 ] && delete_user
 start_ready_move
 run_cutover
+cellshift move audit 1 --timeout 60s >/dev/null 2>&1 || exit # The copy is exempt once its reverse replication runs.
 [ "${CONTROL:-0}" = 1 ] || delete_user
 wait_for_replica || exit
 echo "deposits on the home: $(run_on_home "SELECT count(*) FROM deposit")"
