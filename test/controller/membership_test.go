@@ -149,14 +149,17 @@ func TestRestoreNeverMovesARouteBackwards(t *testing.T) {
 	c.WaitForPhase("3", cellshiftv1.Phase_PHASE_READY)
 	c.MustRun("tenant", "create", "50", "--cell", "cell-2")
 	pgtest.Exec(t, c.GetAppDSN(2), `INSERT INTO organizations VALUES (50)`)
+	c.Suspend("router-1") // It would end the attempt if the restore took over a second.
 	c.ArmFailpoint("mover-1", "cutover/after-commit", "kill")
 	c.MustRun("move", "start", "4", "--to", "cell-2")
 	c.WaitForExit("mover-1")
 
 	wipeController(t, c, "controller-1")
-	c.StartAll()
-	pgtest.Exec(t, c.GetTenantDSN(1, "1"), `INSERT INTO notes (organization_id) VALUES (1)`)
+	c.Restart("controller-1")
+	c.Restart("mover-1")
 	c.MustRun("restore", backupFile)
+	c.Resume("router-1")
+	pgtest.Exec(t, c.GetTenantDSN(1, "1"), `INSERT INTO notes (organization_id) VALUES (1)`)
 	for tenant, owner := range map[domain.TenantKey]int{"1": 2, "3": 1, "4": 2, "5": 1, "50": 2} {
 		requireOnlyOwner(t, c, tenant, owner)
 	}
@@ -182,6 +185,7 @@ func TestEmptyAuthorityAdoptsTheRoutesOfItsCells(t *testing.T) {
 	c.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
 	wipeController(t, c, "controller-1")
 	c.StartAll()
+	pgtest.Exec(t, c.GetTenantDSN(1, "1"), `INSERT INTO notes (organization_id) VALUES (1)`)
 	c.RegisterCells(tenancyFile)
 	requireOnlyOwner(t, c, "1", 2)
 	requireOnlyOwner(t, c, "2", 1)
