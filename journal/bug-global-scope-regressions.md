@@ -12,7 +12,7 @@
 
 Wrong guess: that such a trigger would succeed once a round had removed the rows that it reads.
 
-The home also lost what a trigger had read from a local table under a computed name (`computed-local-read-loses-write`). If any deletion trigger uses `EXECUTE`, it again refuses writes to a copy until the purge. That first passed only by timing: an exempt copy skipped the write before the fence saw it.
+The home also lost what a trigger had read from a local table under a computed name (`computed-local-read-loses-write`). If any deletion trigger has an `EXECUTE` that may read a table, it again refuses writes to a copy until the purge. That first passed only by timing: an exempt copy skipped the write before the fence saw it. Refusing every `EXECUTE` failed `TestDeletionWritesAnOldCopyOnlyIfTheOwnerRepeatsThat`, whose trigger only writes.
 
 Still open: the same on a replica (`computed-local-read-loses-write-on-replica`, marked as expected to fail).
 A table's locks and statistics show a read, but not whether the trigger or an earlier statement made it, and a refusal on a replica stops it.

@@ -132,7 +132,9 @@ CREATE OR REPLACE FUNCTION cellshift.has_dynamic_deletion_trigger() RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
     RETURN coalesce(nullif(current_setting('cellshift.has_dynamic_deletion_trigger', true), ''),
-        set_config('cellshift.has_dynamic_deletion_trigger', cellshift.matches_deletion_trigger(E'\\mexecute\\M')::text, true));
+        set_config('cellshift.has_dynamic_deletion_trigger', cellshift.matches_deletion_trigger(
+            -- The statement is no literal, or it can name a table to read, or it includes other text.
+            E'\\mexecute\\M((?!\\s*(format\\s*[(]\\s*)?(''|[$]\\D))|.*(\\m(from|join|using|table|returning)\\M|%(\\d+[$])?s|[|][|]))')::text, true));
 END $$;
 
 -- False if a global table's deletion trigger may depend on the result of its own write. An exempt copy then takes those writes, and is verified again.
@@ -141,7 +143,8 @@ CREATE OR REPLACE FUNCTION cellshift.can_skip_trigger_writes() RETURNS boolean
 LANGUAGE plpgsql SET jit = off AS $$
 BEGIN
     RETURN coalesce(nullif(current_setting('cellshift.skips_trigger_writes', true), ''), set_config('cellshift.skips_trigger_writes',
-        (NOT cellshift.matches_deletion_trigger(E'\\m(returning|found|row_count|strict|currval|lastval|while|exit|execute)\\M'))::text, true));
+        (NOT cellshift.matches_deletion_trigger(E'\\m(returning|found|row_count|strict|currval|lastval|while|exit)\\M')
+            AND NOT cellshift.has_dynamic_deletion_trigger())::text, true));
 END $$;
 
 -- The names of the tables that a function, or one that it calls, reads or writes, as far as their source shows.
