@@ -4,9 +4,11 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -129,6 +131,14 @@ func (e *environment) checkModel() *history.Report {
 func (e *environment) requireWritesRefused(cellNumber int) {
 	conn := pgtest.Connect(e.t, e.GetAppDSN(cellNumber))
 	defer pg.Close(conn)
-	_, err := conn.Exec(e.t.Context(), "UPDATE organizations SET id = id WHERE id = $1", int64(e.dataset.MovingTenants[0]))
+	var err error
+	// An UPDATE that races a round matches no row. That is the open bug of test/bugs/documented/direct-write-without-match-succeeds-on-old-cell.sh.
+	e.WaitUntil(func(ctx context.Context) error {
+		err = conn.QueryRow(ctx, "UPDATE organizations SET id = id WHERE id = $1 RETURNING id", int64(e.dataset.MovingTenants[0])).Scan(nil)
+		if errors.Is(err, pgx.ErrNoRows) {
+			return err
+		}
+		return nil
+	})
 	require.True(e.t, pg.HasCode(err, "40001"), "cell %d returned %v, expected SQLSTATE 40001", cellNumber, err)
 }

@@ -170,11 +170,14 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 	registeredCount := 0
 	// A failover ends the session, so the hosts are read again only while a replaced primary has not returned as a standby.
 	primaryHostCount := 0
+	isRoleChecked := false
 	for !s.IsClosed() {
 		claimed := m.fleet.tenants.claimed.GetChannel()
 		if replicationRole.isDue() {
 			m.runStep(ctx, "replication role", reconcileTimeout, func(ctx context.Context) error {
-				return m.checkReplicationRole(ctx, s, replicationRole.next.IsZero())
+				isComplete, err := m.checkReplicationRole(ctx, s, !isRoleChecked)
+				isRoleChecked = isRoleChecked || isComplete
+				return err
 			})
 			replicationRole.next = time.Now().Add(roleInterval)
 		}

@@ -158,19 +158,20 @@ func needsRoleRepair(record *authorityv1.Cell, cause error) bool {
 }
 
 // checkReplicationRole requests a repair if this primary refuses the replication role. A session's first check
-// also does so if the cell's role has REPLICATION, as after an upgrade.
-func (m *monitor) checkReplicationRole(ctx context.Context, s session, isFirstCheck bool) error {
+// also does so if the cell's role has REPLICATION, as after an upgrade. A check that is not complete does not count as the first.
+func (m *monitor) checkReplicationRole(ctx context.Context, s session, isFirstCheck bool) (isComplete bool, err error) {
 	if !cellrole.IsCellRole(s.Conn) {
-		return nil
+		return true, nil
 	}
 	if isNeeded, err := cellrole.NeedsReplicationRole(ctx, s.Conn, !isFirstCheck); err != nil || !isNeeded {
-		return err
+		return err == nil, err
 	}
 	select {
 	case m.roleRepairs <- struct{}{}:
+		return true, nil
 	default: // A repair is running, or has just ended.
+		return false, nil
 	}
-	return nil
 }
 
 // repairRole undoes a failover, a restore or a statement that has changed the role of a registered cell.
