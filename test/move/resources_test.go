@@ -40,6 +40,8 @@ func TestChunkThatHasOutgrownItsPlanIsSplitAndResumed(t *testing.T) {
 	cluster := startEventCluster(t, "CREATE TABLE event (id int, org int NOT NULL, body text); CREATE INDEX ON event (org, id)", withSmallChunks)
 	source := cluster.GetAppDSN(1)
 	pgtest.Exec(t, source, "INSERT INTO event SELECT nullif(i % 1000, 0), 1, repeat('x', 100) FROM generate_series(1, 2000) i")
+	// The plan weighs a random sample of pages. With these rows, every likely sample yields more than three chunks.
+	pgtest.Exec(t, source, "INSERT INTO event SELECT i, 1, repeat('x', 100) FROM generate_series(1000, 2999) i")
 	cluster.ArmFailpoint("mover-1", "phase/after-copying", "kill")
 	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--cutover", "manual")
 	cluster.WaitForExit("mover-1")

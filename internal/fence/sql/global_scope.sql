@@ -133,8 +133,8 @@ LANGUAGE plpgsql AS $$
 BEGIN
     RETURN coalesce(nullif(current_setting('cellshift.has_dynamic_deletion_trigger', true), ''),
         set_config('cellshift.has_dynamic_deletion_trigger', cellshift.matches_deletion_trigger(
-            -- The statement is no literal, or it can name a table to read, or it includes other text.
-            E'\\mexecute\\M((?!\\s*(format\\s*[(]\\s*)?(''|[$]\\D))|.*(\\m(from|join|using|table|returning)\\M|%(\\d+[$])?s|[|][|]))')::text, true));
+            -- The statement is no literal, can read a table or call a computed name, includes other text, or has a result that is used.
+            E'\\mexecute\\M((?!\\s*(format\\s*[(]\\s*)?(''|[$]\\D))|.*(\\m(from|join|using|table|returning|found|row_count)\\M|%[-*$0-9]*(s|I\\s*[(])|[|][|]))')::text, true));
 END $$;
 
 -- False if a global table's deletion trigger may depend on the result of its own write. An exempt copy then takes those writes, and is verified again.
