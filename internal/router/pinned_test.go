@@ -38,15 +38,7 @@ func TestMoveDoesNotCancelAPinnedSessionsWaitForAStandby(t *testing.T) {
 	f.sealTenant(f.freezeTenant())
 	f.executeSQL(f.admins[0], "ALTER SYSTEM SET synchronous_standby_names = 'absent'", "SELECT pg_reload_conf()")
 	defer f.executeSQL(f.admins[0], "ALTER SYSTEM RESET synchronous_standby_names", "SELECT pg_reload_conf()")
-	// The checkpointer enables the wait, some time after the reload.
-	var committed <-chan error
-	commitCount := -1
-	for isWaiting := false; !isWaiting; commitCount++ {
-		committed = f.startSQL(conn, "UPDATE item SET n = n + 1 WHERE org_id = '2'")
-		for len(committed) == 0 && !isWaiting {
-			isWaiting = f.queryText(f.admins[0], "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == "1"
-		}
-	}
+	committed, commitCount := f.startWriteThatWaitsForStandby(conn, "UPDATE item SET n = n + 1 WHERE org_id = '2'")
 	f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-2", Epoch: 2})
 	f.requireCode(pgerrcode.TransactionResolutionUnknown, <-committed)
 	require.Equal(t, strconv.Itoa(commitCount), f.queryText(f.admins[0], "SELECT n FROM item WHERE org_id = '2'"))

@@ -114,6 +114,21 @@ func TestStandbyOfOldCellServesNoStaleRead(t *testing.T) {
 	require.Equal(t, "1", f.queryText(conn, counterSQL))
 }
 
+// startWriteThatWaitsForStandby repeats sql until its commit waits for a synchronous standby, which the checkpointer
+// enables some time after a reload. It returns the pending result and the number of earlier commits.
+func (f *fixture) startWriteThatWaitsForStandby(conn *pgx.Conn, sql string) (<-chan error, int) {
+	for commitCount := 0; ; commitCount++ {
+		result := f.startSQL(conn, sql)
+		for len(result) == 0 {
+			if f.queryText(f.admins[0], "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == "1" {
+				return result, commitCount
+			}
+		}
+		// Unlike len, the receive orders this use of conn before the next one.
+		require.NoError(f.t, <-result)
+	}
+}
+
 // A commit that waits for an absent synchronous standby is visible on the other standby, but not on the primary.
 func TestCommitVisibleOnlyOnStandbyIsNotReturned(t *testing.T) {
 	f, server := newServerFixture(t, pgtest.Options{Standbys: 1})
@@ -121,15 +136,7 @@ func TestCommitVisibleOnlyOnStandbyIsNotReturned(t *testing.T) {
 	f.executeSQL(f.admins[0], "ALTER SYSTEM SET synchronous_standby_names = 'absent'", "SELECT pg_reload_conf()")
 	f.waitUntil(0, "current_setting('synchronous_standby_names') = 'absent'")
 	writer := pgtest.Connect(t, f.cells[0].AppDSN)
-	// The checkpointer enables the wait, some time after the reload.
-	var write <-chan error
-	committedCount := -1
-	for isWaiting := false; !isWaiting; committedCount++ {
-		write = f.startSQL(writer, incrementSQL)
-		for len(write) == 0 && !isWaiting {
-			isWaiting = f.queryText(f.admins[0], "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == "1"
-		}
-	}
+	write, committedCount := f.startWriteThatWaitsForStandby(writer, incrementSQL)
 	standby := pgtest.Connect(t, server.ListStandbys()[0].GetAdminDSN(f.cells[0].Name))
 	require.Eventually(t, func() bool { return f.queryText(standby, counterSQL) == strconv.Itoa(committedCount+1) }, testTimeout, time.Millisecond)
 
