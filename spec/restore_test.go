@@ -8,13 +8,28 @@ import (
 
 func TestRestoreActivatesOnlyACompleteTarget(t *testing.T) {
 	t.Parallel()
-	report := runVerifier(t, "restore.pml", nil)
+	checkModelAndGuards(t, "restore.pml")
+}
+
+func TestRestoredSourceIsNotConfirmedWithoutItsSeal(t *testing.T) {
+	t.Parallel()
+	checkModelAndGuards(t, "confirmation.pml")
+}
+
+func TestStandbyPassesNoGuardAfterTheCommit(t *testing.T) {
+	t.Parallel()
+	checkModelAndGuards(t, "standby.pml")
+}
+
+// checkModelAndGuards requires that model keeps its invariants, and that it violates them without any one of its guards.
+func checkModelAndGuards(t *testing.T, model string) {
+	report := runVerifier(t, model, nil)
 	require.Contains(t, report, "errors: 0\n")
 	require.NotContains(t, report, "Search not completed")
-	for _, guard := range listGuards(t, "restore.pml") {
+	for _, guard := range listGuards(t, model) {
 		t.Run(guard, func(t *testing.T) {
 			t.Parallel()
-			require.Contains(t, runVerifier(t, "restore.pml", nil, "-DREMOVED="+guard), "pan:1: assertion violated")
+			require.Contains(t, runVerifier(t, model, nil, "-DREMOVED="+guard), "pan:1: assertion violated")
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cellshift/cellshift/internal/cellrole"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/fence"
 )
 
@@ -23,8 +24,12 @@ func (f *Fleet) confirmServer(ctx context.Context, s session) error {
 		return err
 	}
 	for _, row := range rows {
-		if slices.Contains([]correction{correctionSeal, correctionSealOutdated, correctionFenceDuplicate}, getCorrection(s.name, row, f.store.GetTenant(row.Tenant))) {
+		tenant := f.store.GetTenant(row.Tenant)
+		if slices.Contains([]correction{correctionSeal, correctionSealOutdated, correctionFenceDuplicate}, getCorrection(s.name, row, tenant)) {
 			return fmt.Errorf("tenant %q has left, and is not sealed yet", row.Tenant)
+		}
+		if canLackSeal(s.name, row, tenant) {
+			return fmt.Errorf("tenant %q is not sealed, and its cutover to cell %s is not completed: see `cellshift move status`", row.Tenant, tenant.GetJob().GetTarget())
 		}
 	}
 	// The fence admits a key without a row as a sign-up, so a tenant whose arrival is lost needs a row that refuses it.
@@ -43,4 +48,11 @@ func (f *Fleet) confirmServer(ctx context.Context, s session) error {
 	// A role of format version 3 lacks this privilege, and the error makes the monitor repair it.
 	_, err = s.Exec(ctx, "SELECT pg_stat_file('PG_VERSION')")
 	return err
+}
+
+// canLackSeal reports whether a restore of cell name can have removed, from an owning row, the seal of an attempt that can still activate its target.
+// An unseal records the attempt in the row, and a row with an unconfirmed timeline refuses the tenant by itself.
+func canLackSeal(name string, row fence.Status, tenant authority.Tenant) bool {
+	attempt := tenant.GetCutover().GetAttempt()
+	return tenant.GetJob().GetSource() == name && row.TimelineConfirmed && attempt > max(tenant.GetAbortedAttempt(), int64(row.Attempt))
 }

@@ -1,0 +1,73 @@
+/*
+ * One attempt whose source can be restored at any step, and the controller's confirmation of each new server
+ * (internal/controller/fleet/confirmation.go). A client without a router uses the source only while it is confirmed.
+ */
+#define NO_GUARD 0
+#define REQUIRE_CONFIRMATION 1  /* a server refuses every tenant from its start to its confirmation */
+#define SYNCHRONIZE_FIRST 2     /* the controller's record is at least as new as its session */
+#define CHECK_DEPARTURE 3       /* no confirmation while a tenant that has left is not sealed */
+#define CHECK_COMMITTED 4       /* nor while an owning row lacks a committed attempt that is not completed */
+#define CHECK_UNDECIDED 5       /* nor an undecided one */
+#define CONFIRM_IN_SESSION 6    /* the confirmation is written in the session that has read the rows */
+#ifndef REMOVED
+#define REMOVED NO_GUARD
+#endif
+#define GUARD(name, condition) (REMOVED == name || (condition))
+#define MAX_RESTORES 2
+
+mtype = { NO_ATTEMPT, UNDECIDED, ABORTED, COMMITTED, COMPLETED };
+mtype attempt = NO_ATTEMPT;
+bool is_sealed;
+bool is_unsealed;       /* the source's row records the attempt's unseal */
+bool has_sealed, is_void, is_target_active;
+byte incarnation, confirmed_incarnation;
+
+proctype run_attempt() {
+    do
+    :: d_step { attempt == NO_ATTEMPT -> attempt = UNDECIDED }
+    :: d_step { attempt != NO_ATTEMPT && !has_sealed && !is_unsealed -> is_sealed = true; has_sealed = true }
+    :: d_step { attempt == UNDECIDED && has_sealed -> attempt = COMMITTED }
+    :: d_step { attempt == UNDECIDED -> attempt = ABORTED }
+    :: d_step { attempt != NO_ATTEMPT && !is_target_active -> is_void = true }
+    :: d_step { attempt == ABORTED || is_void -> is_sealed = false; is_unsealed = true }
+    :: d_step { attempt == COMMITTED && !is_void -> is_target_active = true }
+    :: d_step { is_target_active -> attempt = COMPLETED }
+    :: d_step { attempt == COMPLETED -> is_sealed = true }
+    od
+}
+
+proctype restore_source() {
+    do
+    :: d_step { incarnation < MAX_RESTORES -> incarnation++; is_sealed = false; is_unsealed = false }
+    od
+}
+
+proctype confirm_server() {
+    mtype record = NO_ATTEMPT;
+    byte session;
+    bool saw_seal, saw_unseal;
+
+    do
+    :: session = incarnation;
+        record = (REMOVED == SYNCHRONIZE_FIRST -> record : attempt);
+        if
+        :: d_step { session == incarnation -> saw_seal = is_sealed; saw_unseal = is_unsealed }
+            if
+            :: d_step {
+                (saw_seal || GUARD(CHECK_DEPARTURE, record != COMPLETED)
+                    && (saw_unseal || GUARD(CHECK_COMMITTED, record != COMMITTED) && GUARD(CHECK_UNDECIDED, record != UNDECIDED))) &&
+                GUARD(CONFIRM_IN_SESSION, session == incarnation) -> confirmed_incarnation = incarnation }
+            :: skip
+            fi
+        :: skip
+        fi
+    od
+}
+
+proctype check_invariants() {
+    assert(!is_target_active || is_sealed || !GUARD(REQUIRE_CONFIRMATION, confirmed_incarnation == incarnation))
+}
+
+init {
+    atomic { run check_invariants(); run run_attempt(); run restore_source(); run confirm_server() }
+}
