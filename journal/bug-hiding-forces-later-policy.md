@@ -10,6 +10,6 @@
 
 **Rejected.** A permissive policy for the owner: a restrictive policy would still filter it, and it would void an application's own FORCE.
 
-**Cost and limits.** Nothing is hidden from the owner afterwards. A table that got the option from an earlier release, or on a cell without event triggers, has no record and stays forced, since removing FORCE could expose rows.
+**Cost and limits.** Nothing is hidden from the owner afterwards. `bug-hiding-of-earlier-release.md` covers a table that got the option from an earlier release.
 
 **Test.** `TestHidingForcesNoPolicyOfTheApplication` and `test/bugs/migrations/hide-unowned-forces-later-policy-on-migrations.sh`.

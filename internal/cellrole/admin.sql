@@ -160,7 +160,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit 
 BEGIN
     PERFORM cellshift_admin.grant_access(NULL), cellshift_admin.grant_code_access(), cellshift_admin.grant_catalog_access();
     IF (SELECT count(*) < 3 FROM pg_event_trigger WHERE evtname IN ('cellshift_ddl_command_end', 'cellshift_sql_drop', 'cellshift_table_rewrite')
-        AND evtenabled = 'A' AND evtfoid = 'cellshift_admin.handle_ddl'::regproc) THEN
+        AND evtenabled = 'A' AND evtfoid = 'cellshift_admin.handle_ddl'::regproc) OR NOT cellshift_admin.has_current_event_tags() THEN
         DROP EVENT TRIGGER IF EXISTS cellshift_zz_offset_new_sequences;
         PERFORM cellshift_admin.replace_event_triggers();
     END IF;

@@ -123,3 +123,26 @@ func TestPolicyThatHidesParentsRefusesNothingBeforeAMove(t *testing.T) {
 		ALTER TABLE project ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON project USING (org_id = 2)`, "")
 	f.execute(f.app, "UPDATE note SET n = 1; DELETE FROM project WHERE id = 20; TRUNCATE attachment")
 }
+
+func TestUpgradeAdoptsForcedRowSecurity(t *testing.T) {
+	t.Parallel()
+	database := pgtest.NewDatabase(t)
+	f := newFixtureIn(t, useUnprivilegedRole(t, database), "CREATE TABLE job (org_id int)", "")
+	superuser := pgtest.Connect(t, database.AdminDSN)
+	f.execute(superuser, "SELECT cellshift.create_event_triggers()")
+	f.applyTenancy(defaultTenancy + hiddenProjectRule + "  public.job: {hide_unowned: true}\n")
+	const outdateRuntimeSQL = "UPDATE cellshift.installation SET runtime_digest = ''"
+	f.execute(superuser, `DROP EVENT TRIGGER cellshift_ddl_command_end; DROP TABLE cellshift.forced_table;
+		CREATE EVENT TRIGGER cellshift_ddl_command_end ON ddl_command_end WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION cellshift.handle_ddl();
+		ALTER EVENT TRIGGER cellshift_ddl_command_end ENABLE ALWAYS;`+outdateRuntimeSQL)
+	f.install()
+	require.ErrorContains(t, fence.SetMigration(f.ctx, f.admin, "run"), "create_event_triggers")
+	f.execute(superuser, "SELECT cellshift.create_event_triggers()")
+
+	f.execute(f.app, "ALTER TABLE job FORCE ROW LEVEL SECURITY")
+	f.execute(f.admin, outdateRuntimeSQL)
+	f.install()
+	f.execute(f.app, "CREATE POLICY own ON project USING (false); CREATE POLICY own ON job USING (false)")
+	require.Equal(t, "{job}", f.queryText(f.app, "SELECT array_agg(relname) FROM pg_class WHERE relforcerowsecurity"))
+	require.NoError(t, fence.SetMigration(f.ctx, f.admin, "run"))
+}

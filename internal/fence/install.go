@@ -134,6 +134,7 @@ func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, n
 		pg.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)), pg.QuoteLiteral(string(missingRules)))
 	err := ExecuteDDL(ctx, conn, pg.FormatSQL(`UPDATE cellshift.installation SET @columns@ = @values@ WHERE @columns@ <> @values@;
 		SELECT cellshift.set_deadlock_timeout();
+		UPDATE cellshift.forced_table SET is_ambiguous = NOT is_ambiguous WHERE is_ambiguous <> cellshift.has_application_policy(relation);
 		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, pg.Operands{
 		"columns": columns, "values": values,
 	}))

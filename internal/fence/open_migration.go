@@ -19,6 +19,11 @@ type MigrationID string
 // SetMigration lets only the sessions with id write fenced copies, or none if id is empty.
 // It first waits, for at most 10 s, for the transactions that have done so under an earlier ID.
 func SetMigration(ctx context.Context, conn *pgx.Conn, id MigrationID) error {
+	if id != "" {
+		if err := executeSQL(ctx, conn, "SELECT cellshift.check_forced_tables()"); err != nil {
+			return fmt.Errorf("check the row security of hide_unowned: %w", err)
+		}
+	}
 	err := executeSQL(ctx, conn, pg.FormatSQL(`SET LOCAL lock_timeout = '10s'; SET LOCAL synchronous_commit = on; DELETE FROM cellshift.open_migration;
 		INSERT INTO cellshift.open_migration SELECT @id@ WHERE @id@ <> ''`, pg.Operands{"id": pg.QuoteLiteral(id)}))
 	if err != nil {

@@ -58,6 +58,10 @@ BEGIN
     END IF;
 END $$;
 
+-- False for the event triggers of format versions 3 and 4, which miss a new policy and the refresh of a view.
+CREATE OR REPLACE FUNCTION @schema@.has_current_event_tags() RETURNS boolean
+LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cellshift_ddl_command_end' AND evtenabled = 'A' AND 'CREATE POLICY' = ANY (evttags));
+
 CREATE OR REPLACE FUNCTION @schema@.replace_event_triggers() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN

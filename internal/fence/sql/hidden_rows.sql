@@ -59,11 +59,14 @@ BEGIN
         RAISE EXCEPTION 'hide_unowned on table % requires that role % has BYPASSRLS and is a member of the table''s owner, %', relation, current_user, table_owner
             USING ERRCODE = 'object_not_in_prerequisite_state';
     END IF;
-    IF (SELECT NOT relrowsecurity AND NOT relforcerowsecurity FROM pg_class WHERE oid = relation) AND NOT cellshift.has_event_triggers() THEN
+    IF (SELECT NOT relrowsecurity AND NOT relforcerowsecurity FROM pg_class WHERE oid = relation) AND NOT cellshift.has_current_event_tags() THEN
         RAISE EXCEPTION 'hide_unowned on table % requires the event triggers, without which a later policy would hide rows from the table''s owner; as a superuser, run SELECT cellshift.create_event_triggers()',
             relation USING ERRCODE = 'object_not_in_prerequisite_state';
     END IF;
 END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.has_application_policy(relation oid) RETURNS boolean
+LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_policy WHERE polrelid = relation AND NOT starts_with(polname, 'cellshift_'));
 
 -- Stops forcing row security on those of relations that have got a policy of the application, which would otherwise bind the table's
 -- owner. The application's own FORCE changes nothing in the catalog then, so any statement that may be one makes FORCE permanent.
@@ -72,14 +75,34 @@ LANGUAGE plpgsql AS $$
 DECLARE
     call_stack text;
     forced regclass;
+    keeps_force boolean;
 BEGIN
-    FOR forced IN SELECT relation FROM cellshift.forced_table JOIN pg_class ON oid = relation WHERE oid = ANY (relations) LOOP
+    FOR forced, keeps_force IN SELECT relation, is_ambiguous FROM cellshift.forced_table JOIN pg_class ON oid = relation WHERE oid = ANY (relations) LOOP
         GET DIAGNOSTICS call_stack = PG_CONTEXT;
         IF concat(current_query(), ' ', call_stack) COLLATE "C" ~* E'\\mforce\\M' THEN
             DELETE FROM cellshift.forced_table WHERE relation = forced;
-        ELSIF EXISTS (SELECT FROM pg_policy WHERE polrelid = forced AND NOT starts_with(polname, 'cellshift_')) THEN
+        ELSIF NOT keeps_force AND cellshift.has_application_policy(forced) THEN
             DELETE FROM cellshift.forced_table WHERE relation = forced;
             PERFORM cellshift.execute_ddl(format('ALTER TABLE %s NO FORCE ROW LEVEL SECURITY', forced));
+        END IF;
+    END LOOP;
+END $$;
+
+-- Refuses a migration whose backfill could see no rows because of the option's FORCE. Only the operator can end a FORCE that the application may rely on.
+CREATE OR REPLACE FUNCTION cellshift.check_forced_tables() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    forced regclass;
+BEGIN
+    FOR forced IN SELECT relation FROM cellshift.forced_table JOIN pg_class ON oid = relation AND relrowsecurity AND relforcerowsecurity ORDER BY relname LOOP
+        IF cellshift.has_application_policy(forced) THEN
+            RAISE EXCEPTION USING ERRCODE = 'object_not_in_prerequisite_state', MESSAGE = format(
+                'hide_unowned has forced the policies of table %1$s on its owner, so a backfill would miss rows; on every cell, run `ALTER TABLE %1$s NO FORCE ROW LEVEL SECURITY`, '
+                'or if the application forces them too, run as Cellshift''s role `DELETE FROM cellshift.forced_table WHERE relation = %1$L::regclass`', forced);
+        ELSIF NOT cellshift.has_current_event_tags() THEN
+            RAISE EXCEPTION 'hide_unowned would force a new policy of table % on its owner, because the cell lacks the current event triggers; repeat `cellshift cell add` '
+                'with a superuser''s DSN, run `SELECT cellshift.create_event_triggers()` as a superuser, or apply a tenancy file without the option',
+                forced USING ERRCODE = 'object_not_in_prerequisite_state';
         END IF;
     END LOOP;
 END $$;
@@ -93,12 +116,12 @@ DECLARE
     has_own_policy boolean;
 BEGIN
     EXECUTE format('LOCK TABLE ONLY %s', relation);
-    has_own_policy := EXISTS (SELECT FROM pg_policy WHERE polrelid = relation AND NOT starts_with(polname, 'cellshift_'));
+    has_own_policy := cellshift.has_application_policy(relation);
     FOR old_name IN SELECT polname FROM pg_policy WHERE polrelid = relation AND starts_with(polname, 'cellshift_hide_') LOOP
         PERFORM cellshift.execute_ddl(format('DROP POLICY %I ON %s', old_name, relation));
     END LOOP;
     IF policy_name IS NULL THEN
-        DELETE FROM cellshift.forced_table WHERE forced_table.relation = $1;
+        DELETE FROM cellshift.forced_table WHERE forced_table.relation = $1 AND NOT has_own_policy;
         IF EXISTS (SELECT FROM pg_policy WHERE polrelid = relation AND polname = 'cellshift_allow_all') THEN
             PERFORM cellshift.execute_ddl(format('DROP POLICY cellshift_allow_all ON %s', relation));
             IF NOT has_own_policy THEN

@@ -91,5 +91,5 @@ CREATE OR REPLACE FUNCTION cellshift.restore_access() RETURNS void LANGUAGE plpg
 CREATE OR REPLACE FUNCTION cellshift.create_event_triggers() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM cellshift.replace_event_triggers() WHERE NOT cellshift.has_event_triggers();
+    PERFORM cellshift.replace_event_triggers() WHERE NOT (cellshift.has_event_triggers() AND cellshift.has_current_event_tags());
 END $$;

@@ -21,6 +21,3 @@ CREATE TABLE IF NOT EXISTS cellshift.classified_label (
 
 -- The owner rules of the tables that the tenancy file lists and the cell lacks: the JSON form of tenancy.Schema.MissingRules.
 ALTER TABLE cellshift.installation ADD COLUMN IF NOT EXISTS missing_rules jsonb NOT NULL DEFAULT '{}';
-
--- The tables on which hide_unowned has forced row security, and the application has not.
-CREATE TABLE IF NOT EXISTS cellshift.forced_table (relation regclass PRIMARY KEY);
