@@ -14,8 +14,7 @@ Wrong guess: that such a trigger would succeed once a round had removed the rows
 
 The home also lost what a trigger had read from a local table under a computed name (`computed-local-read-loses-write`). If any deletion trigger has an `EXECUTE` that may read a table, it again refuses writes to a copy until the purge. That first passed only by timing: an exempt copy skipped the write before the fence saw it. Refusing every `EXECUTE` failed `TestDeletionWritesAnOldCopyOnlyIfTheOwnerRepeatsThat`, whose trigger only writes.
 
-Still open: the same on a replica (`computed-local-read-loses-write-on-replica`, marked as expected to fail).
-A table's locks and statistics show a read, but not whether the trigger or an earlier statement made it, and a refusal on a replica stops it.
+The same on a replica has [its own fix](bug-global-trigger-write-from-foreign-rows.md).
 
 Also open: each deletion with such a trigger repeats the copy's verification (`returning-trigger-of-global-deletion-repeats-verification`, marked as expected to fail).
 Undoing its writes afterwards would need their old rows, and those of their cascades. The home cannot repeat a client's transaction, so a trigger that finds its own row with a query can fail there while a copy is exempt.

@@ -54,10 +54,10 @@ BEGIN
     RETURN NEW;
 END`
 
-// listExemptionTriggers returns what an owned table needs on every cell if it has a foreign key with an action to a global table,
-// or if a global table's deletion trigger writes it.
-func (application applicationTriggers) listExemptionTriggers(table *tenancy.Table) []trigger {
-	var events, conditions []string
+func listRowEvents() []string { return []string{"INSERT", "DELETE", "UPDATE"} }
+
+// listGlobalActions returns the events with which table's foreign keys to global tables act, and for each of those keys a trigger's condition that it does.
+func listGlobalActions(table *tenancy.Table) (events, conditions []string) {
 	for _, action := range []struct {
 		onDelete  tenancy.ReferentialAction
 		operation string
@@ -74,14 +74,33 @@ func (application applicationTriggers) listExemptionTriggers(table *tenancy.Tabl
 			events = append(events, action.operation)
 		}
 	}
+	return events, conditions
+}
+
+// formatActionCondition returns a condition that is true in a row trigger of table that a global deletion's referential action has fired.
+func formatActionCondition(table *tenancy.Table) string {
+	_, conditions := listGlobalActions(table)
+	return cmp.Or(strings.Join(conditions, " OR "), "false")
+}
+
+// listExemptEvents returns the events of table that an exempt copy can skip.
+func (application applicationTriggers) listExemptEvents(table *tenancy.Table) []string {
 	if slices.Contains(application.writtenTableNames, table.Name.Name) {
-		events = []string{"INSERT", "DELETE", "UPDATE"}
+		return listRowEvents()
 	}
+	events, _ := listGlobalActions(table)
+	return events
+}
+
+// listExemptionTriggers returns what an owned table needs on every cell if it has a foreign key with an action to a global table,
+// or if a global table's deletion trigger writes it.
+func (application applicationTriggers) listExemptionTriggers(table *tenancy.Table) []trigger {
+	events := application.listExemptEvents(table)
 	if table.Kind != tenancy.KindOwned || len(events) == 0 {
 		return nil
 	}
 	source := pg.FormatSQL(exemptionSource, pg.Operands{
-		"events": strings.Join(events, ", "), "is_action": cmp.Or(strings.Join(conditions, " OR "), "false"), "old_tenant": formatTenant(table, "OLD"), "new_tenant": formatTenant(table, "NEW"),
+		"events": strings.Join(events, ", "), "is_action": formatActionCondition(table), "old_tenant": formatTenant(table, "OLD"), "new_tenant": formatTenant(table, "NEW"),
 	})
 	return []trigger{{formatTriggerName(exemptionTriggerName, table), "BEFORE " + strings.Join(events, " OR "), "ROW WHEN (pg_catalog.pg_trigger_depth() > 0)", source}}
 }

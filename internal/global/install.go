@@ -93,6 +93,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		if err := conn.QueryRow(ctx, applicationTriggersSQL, oids).Scan(&application.groups, &application.writtenTableNames, &application.hasUnicodeName); err != nil {
 			return fmt.Errorf("read the application's triggers: %w", err)
 		}
+		application.firesOnGlobalDeletion = slices.ContainsFunc(ListTables(schema), application.hasDeletionTrigger)
 	}
 	fragments := pg.Operands{"home": pg.QuoteLiteral(home), "is_home": strconv.FormatBool(home == name),
 		"missing": pg.QuoteArray(sliceutil.Map(schema.Missing, tenancy.TableName.String)),
@@ -107,7 +108,8 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		if table.Kind == tenancy.KindGlobal {
 			failures = append(failures, checkTable(table))
 		}
-		expected := slices.Concat(application.listTriggers(table, home, name, strict), application.listExemptionTriggers(table), application.listScopeTriggers(table))
+		expected := slices.Concat(application.listTriggers(table, home, name, strict), application.listExemptionTriggers(table), application.listScopeTriggers(table),
+			application.listRecordingTriggers(table))
 		if script := getTableSQL(table, expected, installed, definitions); script != "" {
 			if err := fence.ExecuteDDL(ctx, conn, script); err != nil {
 				failures = append(failures, fmt.Errorf("install the triggers for global tables on %s: %w", table.Name, err))

@@ -37,6 +37,8 @@ type applicationTriggers struct {
 	writtenTableNames []string
 	// hasUnicodeName is true if a trigger's name can follow closingTriggerPrefix, and the database has a later character.
 	hasUnicodeName bool
+	// firesOnGlobalDeletion is true if hasDeletionTrigger is for any global table.
+	firesOnGlobalDeletion bool
 }
 
 func (application applicationTriggers) getClosingPrefix() string {
@@ -72,8 +74,9 @@ const (
 	resetScopeSQL = `PERFORM cellshift.open_trigger_scope(NULL);`
 	// The lock of deletions must precede that of an exemption, for which a cutover's barrier waits.
 	openGlobalScopeSQL = `PERFORM pg_advisory_xact_lock_shared(cellshift.get_global_deletion_lock()),
-        cellshift.open_trigger_scope(CASE WHEN TG_WHEN = 'BEFORE' AND TG_LEVEL = 'ROW' THEN 'tentative' ELSE 'global' END);`
-	openOwnedScopeSQL = `IF TG_LEVEL = 'ROW' AND cellshift.has_fenced_rows() THEN
+        cellshift.open_trigger_scope(CASE WHEN TG_WHEN = 'BEFORE' AND TG_LEVEL = 'ROW' THEN 'tentative' ELSE 'global' END), cellshift.save_local_scans();`
+	closeGlobalScopeSQL = closeScopeSQL + ` PERFORM cellshift.check_local_scans(coalesce(pg_partition_root(TG_RELID), TG_RELID));`
+	openOwnedScopeSQL   = `IF TG_LEVEL = 'ROW' AND cellshift.has_fenced_rows() THEN
         BEGIN
             tenant_key := CASE TG_OP WHEN 'INSERT' THEN @new_tenant@ ELSE @old_tenant@ END;
         EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception THEN
@@ -83,24 +86,25 @@ const (
     PERFORM cellshift.open_trigger_scope(coalesce('tenant ' || tenant_key,
         CASE WHEN cellshift.is_global_replicator() AND (TG_WHEN = 'BEFORE' OR TG_LEVEL = 'STATEMENT') THEN 'any' ELSE 'changed' END));`
 	// isDeletingSQL is true from a transaction's first deletion of a referenced global row, or from the first of its triggers.
-	isDeletingSQL = `(pg_catalog.current_setting('cellshift.deletes_global_rows', true) = 'on' OR pg_catalog.current_setting('cellshift.trigger_scopes', true) <> '')`
+	isDeletingSQL = `(pg_catalog.current_setting('cellshift.deletes_global_rows', true) = 'on' OR ` + hasScopesSQL + `)`
+	hasScopesSQL  = `pg_catalog.current_setting('cellshift.trigger_scopes', true) <> ''`
 )
 
 // listScopeTriggers returns what table needs on every cell. A trigger of any other table or event has no scope, and cannot write a fenced copy.
 func (application applicationTriggers) listScopeTriggers(table *tenancy.Table) (triggers []trigger) {
 	for _, group := range application.groups {
-		var openSQL string
+		openSQL, closeSQL := "", closeScopeSQL
 		switch {
 		case group.OID != table.OID:
 			continue
 		case table.Kind == tenancy.KindOwned:
 			openSQL = pg.FormatSQL(openOwnedScopeSQL, pg.Operands{"old_tenant": formatTenant(table, "OLD"), "new_tenant": formatTenant(table, "NEW")})
 		case table.Kind == tenancy.KindGlobal && len(listReferrers(table)) > 0 && slices.Contains(group.Events, "DELETE"):
-			openSQL, group.Events = openGlobalScopeSQL, []string{"DELETE"}
+			openSQL, closeSQL, group.Events = openGlobalScopeSQL, closeGlobalScopeSQL, []string{"DELETE"}
 		default:
 			continue
 		}
-		triggers = append(triggers, group.newTrigger(table, openingTriggerPrefix, openSQL), group.newTrigger(table, application.getClosingPrefix(), closeScopeSQL))
+		triggers = append(triggers, group.newTrigger(table, openingTriggerPrefix, openSQL), group.newTrigger(table, application.getClosingPrefix(), closeSQL))
 		if group.IsBefore && group.IsRow {
 			triggers = append(triggers, triggerGroup{Events: group.Events}.newTrigger(table, application.getClosingPrefix()+"reset_", resetScopeSQL))
 		}

@@ -39,7 +39,8 @@ func (expected trigger) isDeferred() bool {
 
 // getMode returns the value of pg_trigger.tgenabled. Like a foreign key, a trigger on a referencing table does not fire in replica role.
 func (expected trigger) getMode() string {
-	if strings.HasPrefix(expected.name, referenceTriggerName) || strings.HasPrefix(expected.name, exemptionTriggerName) || isScopeTrigger(expected.name) {
+	if strings.HasPrefix(expected.name, referenceTriggerName) || strings.HasPrefix(expected.name, exemptionTriggerName) ||
+		strings.HasPrefix(expected.name, recordingTriggerName) || isScopeTrigger(expected.name) {
 		return "O"
 	}
 	return "A"

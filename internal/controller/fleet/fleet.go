@@ -46,6 +46,8 @@ type Fleet struct {
 	// standingSessions maps the name of a cell to its standingSession.
 	standingSessions sync.Map
 	globalHome       atomic.Pointer[parsedHome]
+	// hasTriggerWrites is true if a monitor has seen unresolved writes since runTriggerWriteLoop last compared them.
+	hasTriggerWrites atomic.Bool
 
 	mutex     sync.Mutex
 	estimates map[string]cachedEstimates

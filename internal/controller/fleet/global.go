@@ -227,7 +227,7 @@ func (m *monitor) watchGlobalTables(ctx context.Context, s session) error {
 	if current.Error != "" || current.Lag > maxSilentLag {
 		return fmt.Errorf("the global tables are behind their home: %s", cmp.Or(current.Error, "a mover is comparing them, or no mover runs"))
 	}
-	return nil
+	return m.fleet.checkTriggerWrites(ctx, s)
 }
 
 // demoteFormerHome precedes the confirmation of a server, which can have been restored to a time when it was the home.

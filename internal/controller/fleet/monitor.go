@@ -94,6 +94,7 @@ func (f *Fleet) startMonitor(ctx context.Context, name string, dsn domain.DSN, w
 	workers.Go(func() { m.keepSession(ctx, m.runSlowLoop) })
 	workers.Go(func() { m.runTargetSlotLoop(ctx) })
 	workers.Go(func() { m.runGlobalLoop(ctx) })
+	workers.Go(func() { m.runTriggerWriteLoop(ctx) })
 	workers.Go(func() { m.runStandbyLoop(ctx) })
 	return m
 }

@@ -162,9 +162,18 @@ BEGIN
     ) TABLE named;
 END $$;
 
+-- The application's tables, without their partitions. One without a rule counts as local.
+CREATE OR REPLACE VIEW cellshift.application_table AS
+SELECT oid, relname, NOT EXISTS (SELECT FROM cellshift.global_table WHERE relation = oid)
+    AND NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = oid AND NOT definition ? 'is_local') AS is_local
+FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND NOT relispartition
+    AND relnamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('pg_catalog', 'cellshift'));
+
 -- Home: refuses a deletion from root whose triggers derive a write of a tenants' table from a local row. That row stays on its cell when the tenant moves.
 -- deleted_tables and updated_tables have the quoted names of the local tables that the referential actions reach.
-CREATE OR REPLACE FUNCTION cellshift.check_global_deletion_writes(root regclass, deleted_tables text[], updated_tables text[]) RETURNS void
+-- scanned_names count as read by each trigger with an EXECUTE.
+DROP FUNCTION IF EXISTS cellshift.check_global_deletion_writes(regclass, text[], text[]);
+CREATE OR REPLACE FUNCTION cellshift.check_global_deletion_writes(root regclass, deleted_tables text[], updated_tables text[], scanned_names name[] DEFAULT '{}') RETURNS void
 LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     candidate record;
@@ -177,17 +186,50 @@ BEGIN
             LATERAL (SELECT oid FROM pg_proc WHERE oid = tgfoid AND pronamespace <> 'cellshift'::regnamespace
                 AND strpos(prosrc || pg_get_triggerdef(triggers.oid), 'cellshift.deletes_global_rows') = 0 OFFSET 0) AS functions,
             LATERAL (SELECT array_agg(table_name) FILTER (WHERE is_written), array_agg(table_name) FILTER (WHERE NOT is_written)
+                || (SELECT scanned_names FROM cellshift.list_called_sources(functions.oid) AS source WHERE scanned_names <> '{}' AND source ~* E'\\mexecute\\M' LIMIT 1)
                 FROM cellshift.list_named_tables(functions.oid)) AS named(written_names, read_names)
     LOOP
         CONTINUE WHEN NOT EXISTS (SELECT FROM pg_class JOIN cellshift.fenced_table ON relation = oid
             WHERE relname = ANY (candidate.written_names) AND NOT definition ?| '{is_local, is_reference}');
-        CONTINUE WHEN candidate.is_global AND NOT EXISTS (SELECT FROM pg_class
-            WHERE relname = ANY (candidate.read_names) AND relkind IN ('r', 'p') AND relpersistence <> 't' AND NOT relispartition AND relnamespace <> 'pg_catalog'::regnamespace
-            GROUP BY relname HAVING bool_and(NOT EXISTS (SELECT FROM cellshift.global_table WHERE relation = oid)
-                AND NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = oid AND NOT definition ? 'is_local')));
+        CONTINUE WHEN candidate.is_global AND NOT EXISTS (
+            SELECT FROM cellshift.application_table WHERE relname = ANY (candidate.read_names) GROUP BY relname HAVING bool_and(is_local));
         RAISE EXCEPTION 'rows of global table % cannot be deleted, because trigger % on % writes tenants'' rows from local rows, which do not move with a tenant',
             root, candidate.tgname, candidate.relation USING ERRCODE = 'object_not_in_prerequisite_state',
             HINT = 'Give the local table an ownership rule in the tenancy file. Or let the trigger omit that write while '
                 'current_setting(''cellshift.deletes_global_rows'', true) is ''on''.';
     END LOOP;
+END $$;
+
+-- The session's number of scans of each local table, by its OID. It is NULL unless this is the home, and a deletion's trigger can compute a table's name.
+CREATE OR REPLACE FUNCTION cellshift.count_local_scans() RETURNS jsonb
+LANGUAGE plpgsql SET jit = off AS $$
+BEGIN
+    IF cellshift.is_global_replicator() OR NOT EXISTS (SELECT FROM cellshift.global_state WHERE is_home) THEN
+        RETURN NULL;
+    ELSIF NOT cellshift.has_dynamic_deletion_trigger() THEN
+        RETURN NULL;
+    ELSIF (current_setting('cellshift.local_tables', true) <> '') IS NOT TRUE THEN
+        PERFORM set_config('cellshift.local_tables', ARRAY(SELECT oid FROM cellshift.application_table WHERE is_local)::text, true);
+    END IF;
+    RETURN (SELECT jsonb_object_agg(root, (
+        SELECT sum(pg_stat_get_xact_numscans(member) + (SELECT coalesce(sum(pg_stat_get_xact_numscans(indexrelid)), 0) FROM pg_index WHERE indrelid = member))
+        FROM cellshift.list_members(root) AS member)) FROM unnest(current_setting('cellshift.local_tables')::oid[]) AS root);
+END $$;
+
+-- Precedes the application's triggers of a deleted global row.
+CREATE OR REPLACE FUNCTION cellshift.save_local_scans() RETURNS text
+LANGUAGE sql RETURN set_config('cellshift.local_scans', coalesce(cellshift.count_local_scans()::text, ''), true);
+
+-- Follows them, and repeats check_global_deletion_writes with the local tables that they have scanned. The scan of a write or a foreign key takes a stronger lock.
+CREATE OR REPLACE FUNCTION cellshift.check_local_scans(root regclass) RETURNS void
+LANGUAGE plpgsql SET jit = off AS $$
+DECLARE
+    saved_counts jsonb := nullif(current_setting('cellshift.local_scans', true), '');
+    scanned_names name[];
+BEGIN
+    SELECT array_agg((SELECT relname FROM pg_class WHERE oid = key::oid)) INTO scanned_names FROM jsonb_each(cellshift.count_local_scans())
+    WHERE CASE WHEN value > saved_counts -> key THEN (SELECT bool_and(mode = 'AccessShareLock') FROM pg_locks WHERE pid = pg_backend_pid() AND relation = key::oid) END;
+    IF scanned_names IS NOT NULL THEN
+        PERFORM cellshift.check_global_deletion_writes(root, '{}', '{}', scanned_names);
+    END IF;
 END $$;
