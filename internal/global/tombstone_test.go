@@ -153,3 +153,25 @@ func TestDeletionThatTheHomeRepeatsAfterLosingItSparesTheNewRow(t *testing.T) {
 	f.requireReplicated()
 	require.Equal(t, "new", f.replica.queryText("SELECT email FROM members JOIN users ON users.id = user_id"))
 }
+
+func TestDeletionInTheTransactionThatRenamesItsKey(t *testing.T) {
+	t.Parallel()
+	const (
+		renameSQL = "ALTER TABLE users RENAME id TO number;"
+		deleteSQL = "DELETE FROM users WHERE email = 'deleted';"
+	)
+	for _, sql := range []string{renameSQL + deleteSQL, deleteSQL + renameSQL} {
+		t.Run(sql, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, "INSERT INTO users VALUES (1, 'deleted'), (2, 'kept'); INSERT INTO members VALUES (1, 1, 1), (2, 1, 2)", "")
+			f.install()
+			f.startReplication()
+			f.waitUntilCurrent()
+			f.home.execSQL(sql)
+			f.replica.execSQL(renameSQL)
+			f.install()
+			f.waitUntilCurrent()
+			require.Equal(t, "{2} {2}", f.replica.queryText("SELECT concat(ARRAY(SELECT number FROM users), ' ', ARRAY(SELECT user_id FROM members))"))
+		})
+	}
+}

@@ -46,7 +46,8 @@ func (expected trigger) getMode() string {
 	return "A"
 }
 
-// homeSource refuses what the replicas could not repeat, and logs the keys. If a migration has renamed a key column, it logs the whole table.
+// homeSource refuses what the replicas could not repeat, and logs the keys. If a migration has renamed a key column, it logs the whole table,
+// except for the insertions and deletions of referenced rows, for which it follows the new name.
 const homeSource = `
 DECLARE
     root regclass := coalesce(pg_partition_root(TG_RELID), TG_RELID);
@@ -94,11 +95,16 @@ BEGIN
     EXCEPTION WHEN undefined_function THEN
         key_hashes := '{0}'; -- The type has no hash function.
     WHEN undefined_column THEN
-        IF is_referenced AND TG_OP = 'DELETE' THEN
-            RAISE;
-        END IF;
         old_key := NULL;
         new_key := NULL;
+        IF is_referenced AND TG_OP = 'INSERT' THEN
+            SELECT * INTO new_key, key_hashes FROM cellshift.evaluate_renamed_key(root, @key_sql@, @hashes_sql@, NEW);
+        ELSIF is_referenced AND TG_OP = 'DELETE' THEN
+            SELECT * INTO old_key, key_hashes FROM cellshift.evaluate_renamed_key(root, @key_sql@, @hashes_sql@, OLD);
+            IF old_key IS NULL THEN
+                RAISE;
+            END IF;
+        END IF;
     END;
     IF changes_referenced_key THEN
         RAISE EXCEPTION 'the key of a row of global table % cannot change, because rows on other cells can reference it', root USING ERRCODE = 'object_not_in_prerequisite_state';
@@ -193,6 +199,7 @@ func listHomeTriggers(table *tenancy.Table, home domain.CellName, strict strictC
 	source := pg.FormatSQL(homeSource, pg.Operands{
 		"home": pg.QuoteLiteral(home), "is_referenced": strconv.FormatBool(len(referrers) > 0), "deletion_blocker": blocker, "deletion_remedy": remedy,
 		"old_key": formatValues(key, "OLD"), "new_key": formatValues(key, "NEW"),
+		"key_sql": pg.QuoteLiteral(formatValues(key, parentAlias)), "hashes_sql": pg.QuoteLiteral(formatHashes(referrers, parentAlias)),
 		"old_referenced": formatValues(referenced, "OLD"), "new_referenced": formatValues(referenced, "NEW"),
 		"old_hashes": formatHashes(referrers, "OLD"), "new_hashes": formatHashes(referrers, "NEW"), "cascaded_tables": pg.QuoteArray(listCascadedTables(referrers)),
 		"deleted_local_tables": pg.QuoteArray(listLocalTables(referrers, tenancy.ActionCascade)), "updated_local_tables": pg.QuoteArray(listLocalTables(referrers, tenancy.ActionSetNull)),

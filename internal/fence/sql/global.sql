@@ -227,6 +227,21 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Home: evaluates key_sql and hashes_sql, which call row_value cellshift_parent, and can use former names of its columns. Both results are NULL if one is dropped.
+CREATE OR REPLACE FUNCTION cellshift.evaluate_renamed_key(root regclass, key_sql text, hashes_sql text, row_value anyelement, OUT row_key text[], OUT key_hashes bigint[])
+LANGUAGE plpgsql AS $$
+DECLARE
+    from_sql text := format(' FROM (SELECT ($1).*%s) AS cellshift_parent', (SELECT string_agg(format(', ($1).%I AS %I', current_name, column_name), '')
+        FROM cellshift.former_name WHERE relation = root AND former_label IS NULL AND current_name <> ''));
+BEGIN
+    EXECUTE 'SELECT ' || key_sql || from_sql INTO row_key USING row_value;
+    EXECUTE 'SELECT ' || hashes_sql || from_sql INTO key_hashes USING row_value;
+EXCEPTION WHEN undefined_function THEN
+    key_hashes := '{0}'; -- The type has no hash function.
+WHEN undefined_column THEN
+    row_key := NULL;
+END $$;
+
 -- Home: records that a replica has applied applied_snapshot, unless that is NULL, and has set its flag for the reinsertions up to flagged_number.
 CREATE OR REPLACE FUNCTION cellshift.report_global_replica(replica_name text, applied_snapshot pg_snapshot, flagged_number bigint) RETURNS void
 LANGUAGE plpgsql AS $$
