@@ -93,7 +93,8 @@ const (
 // listScopeTriggers returns what table needs on every cell. A trigger of any other table or event has no scope, and cannot write a fenced copy.
 func (application applicationTriggers) listScopeTriggers(table *tenancy.Table) (triggers []trigger) {
 	for _, group := range application.groups {
-		openSQL, closeSQL := "", closeScopeSQL
+		var openSQL string
+		closeSQL := closeScopeSQL
 		switch {
 		case group.OID != table.OID:
 			continue
