@@ -45,7 +45,7 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 	if reason != nil {
 		loop.releaseSlot()
 		delay := gateRetryDelay
-		if reason != closureScanWait { // Waiting for the scan has not loaded the cells.
+		if !reason.isScanWait() { // Waiting for the scan has not loaded the cells.
 			delay = max(delay, 4*time.Since(start))
 		}
 		loop.state.closedGate = deferredCheck{reason: reason, retryAt: time.Now().Add(delay)}

@@ -15,6 +15,11 @@ func newWaitReason(format string, arguments ...any) *waitReason {
 	return &waitReason{description: fmt.Sprintf(format, arguments...)}
 }
 
+// isScanWait reports whether reason only stands for a check in progress.
+func (reason *waitReason) isScanWait() bool {
+	return reason == closureScanWait || reason == indexScanWait
+}
+
 // gate is a condition of a cutover. It returns nil if the condition holds. An error
 // ends the run, and fails the move if it is transfer.ErrUnmovable.
 type gate func(*run, context.Context) (*waitReason, error)
@@ -38,6 +43,7 @@ var cutoverGates = []gate{
 	(*run).vacuumTarget,
 	(*run).warmTargetCache,
 	(*run).checkClosure,
+	(*run).checkIndexEntries,
 	(*run).checkStandbys,
 	(*run).checkChunkRecords,
 	(*run).checkDefinitionsAndSequences,

@@ -103,7 +103,7 @@ func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ 
 		}
 		return nil, fmt.Errorf("apply changes: %w", err)
 	}
-	if violation := loop.closure.roundViolation; violation != nil {
+	if violation := cmp.Or(loop.closure.roundViolation, loop.indexGate.scan.getViolation()); violation != nil {
 		loop.state.isTargetPrepared = false // The gates run again.
 		if isFinal {
 			result.missingReference = violation
@@ -267,6 +267,7 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 	result.replacement = run.applier.StartReplacement(ctx, snapshot, result.batch.GetMarker().GetRecordSQL(run.Lease.Tenant), owned, result.priority)
 	var group errgroup.Group
 	group.Go(func() error { return run.checkNewKeys(ctx, snapshot, newKeys, result.replacement) })
+	group.Go(func() error { return run.checkChangedIndexEntries(ctx, run.indexGate.scan, checked, shared) })
 	copied = keysByTable{}
 	var mutex sync.Mutex
 	for table, changed := range shared {

@@ -48,6 +48,7 @@ type run struct {
 	standbys       *standby.Source
 	throttle       *throttle.Throttle
 	closure        *closureGate
+	indexGate      indexGate
 	startedAt      time.Time
 	// copyAudit is nil unless the target is an old copy under audit.
 	copyAudit *copyaudit.Audit
@@ -90,7 +91,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		Replication: replication, specification: specification, source: connections.Source, target: connections.Target,
 		reader: connections.Reader, backlog: backlog, throttle: connections.Throttle,
 		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), startedAt: time.Now(),
-		refreshHold: refreshHold{requests: make(chan []string, 1)},
+		refreshHold: refreshHold{requests: make(chan []string, 1)}, indexGate: indexGate{requests: make(chan *indexScan, 1)},
 	}
 	defer func() { run.sourceStandbys.Close() }()
 
@@ -130,6 +131,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		group.Go(func() error { return run.auditCopy(ctx) })
 		group.Go(func() error { return loop.edges.ServeHolds(ctx) })
 		group.Go(func() error { return run.checkChunks(ctx) })
+		group.Go(func() error { return run.serveIndexScans(ctx) })
 		group.Go(func() error { return run.pruneBoundaryWrites(ctx) })
 		return loop.runSteps(ctx)
 	})

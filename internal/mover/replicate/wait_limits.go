@@ -13,7 +13,7 @@ const abandonedWriterTimeout = time.Minute
 
 // limitWait cancels the transaction behind reason if the move may, and fails the move at the timeout of reason.
 func (loop *roundLoop) limitWait(ctx context.Context, reason *waitReason) error {
-	if reason == nil || reason == closureScanWait {
+	if reason == nil || reason.isScanWait() {
 		return nil
 	}
 	kind := delay.KindOther

@@ -1,0 +1,170 @@
+package indexcheck
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
+)
+
+const (
+	plannerSettingsSQL = "SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL enable_indexscan = on; SET LOCAL enable_tidscan = on; SET LOCAL jit = off;"
+	lookupTimeoutSQL   = "SET LOCAL statement_timeout = '30s';"
+	variantCount       = 4
+)
+
+// clientParameter is a parameter that a cast or a built-in function reads implicitly, with values that change a dependent result.
+type clientParameter struct {
+	name   string
+	values [variantCount]string
+}
+
+var clientParameters = []clientParameter{
+	// The extreme offsets, and fractional ones with the daylight saving time of each hemisphere.
+	{"TimeZone", [...]string{"Etc/GMT+12", "Etc/GMT-14", "America/St_Johns", "Pacific/Chatham"}},
+	{"DateStyle", [...]string{"ISO, MDY", "SQL, DMY", "Postgres, MDY", "German, DMY"}},
+	{"IntervalStyle", [...]string{"postgres", "iso_8601", "sql_standard", "postgres_verbose"}},
+	{"default_text_search_config", [...]string{"pg_catalog.simple", "pg_catalog.english", "pg_catalog.german", "pg_catalog.russian"}},
+	{"extra_float_digits", [...]string{"1", "0", "1", "0"}},
+	{"bytea_output", [...]string{"hex", "escape", "hex", "escape"}},
+	{"xmlbinary", [...]string{"base64", "hex", "base64", "hex"}},
+}
+
+var planFilterPattern = regexp.MustCompile(`"(Join )?Filter": .*`)
+
+// indexProbe evaluates an index for some of its table's rows.
+type indexProbe struct {
+	applicationIndex
+	checker *Checker
+	conn    *pgx.Conn
+	// rowsSQL has the FROM and WHERE clauses for those of the rows that satisfy the index's predicate.
+	rowsSQL string
+}
+
+// variation says what the values of some parameters change.
+type variation struct{ changesRows, changesEntries bool }
+
+// findUnsafeDependency returns "" if the entries depend on no session's state, or if the index has those of the owner's settings.
+func (probe indexProbe) findUnsafeDependency(ctx context.Context) (string, error) {
+	found, err := probe.varyParameters(ctx, clientParameters...)
+	if err != nil || !found.changesEntries && probe.SourceDependency == "" {
+		return "", err
+	}
+	// A lookup does not find the rows that the predicate selects only under a writer's settings.
+	hasDependentPredicate := probe.HasApplicationPredicate && (found.changesRows || probe.SourceDependency != "")
+	if probe.IsBtree && !hasDependentPredicate {
+		if hasEntries, err := probe.hasOwnerEntries(ctx); hasEntries || err != nil {
+			return "", err
+		}
+	}
+	for _, parameter := range clientParameters {
+		if found, err := probe.varyParameters(ctx, parameter); found.changesEntries || err != nil {
+			return parameter.name, err
+		}
+	}
+	return cmp.Or(probe.SourceDependency, unnamedDependency), nil
+}
+
+// varyParameters compares the entries under the owner's settings with those under each variant of parameters.
+func (probe indexProbe) varyParameters(ctx context.Context, parameters ...clientParameter) (found variation, err error) {
+	// Unlike the text of a value, its binary form depends on no setting.
+	digestsSQL := fmt.Sprintf(`SELECT pg_catalog.sum(pg_catalog.hashtid(ctid)),
+		pg_catalog.sum(pg_catalog.hashtextextended(pg_catalog.encode(pg_catalog.record_send(ROW(ctid, %s)), 'hex'), 0)) %s;`, strings.Join(probe.Expressions, ", "), probe.rowsSQL)
+	script := digestsSQL
+	for variant := range variantCount {
+		for _, parameter := range parameters {
+			script += fmt.Sprintf("SET LOCAL %s = %s;", parameter.name, pg.QuoteLiteral(parameter.values[variant]))
+		}
+		script += digestsSQL
+	}
+	digests, err := probe.runScript(ctx, script)
+	if isEvaluationError(err) {
+		// A failure under a variant hides the other rows' results. One under the owner's settings fails the copy instead.
+		return variation{changesRows: len(digests) > 0, changesEntries: len(digests) > 0}, nil
+	}
+	for _, digest := range digests {
+		found.changesRows = found.changesRows || digest[0] != digests[0][0]
+		found.changesEntries = found.changesEntries || digest[1] != digests[0][1]
+	}
+	return found, err
+}
+
+func isEvaluationError(err error) bool {
+	return pg.IsStatementRefused(err) || pg.HasCode(err, pgerrcode.ReadOnlySQLTransaction)
+}
+
+// hasOwnerEntries reports whether a scan of the index finds each row by the values that it has under the owner's settings.
+func (probe indexProbe) hasOwnerEntries(ctx context.Context) (bool, error) {
+	nullFlags := sliceutil.Map(probe.Expressions, func(expression string) string { return "pg_catalog.num_nulls(" + expression + ") = 1" })
+	patterns, err := probe.runScript(ctx, fmt.Sprintf("SELECT DISTINCT %s %s", strings.Join(nullFlags, ", "), probe.rowsSQL))
+	hasEntries := err == nil
+	for index := 0; hasEntries && index < len(patterns); index++ {
+		hasEntries, err = probe.lookUpRows(ctx, sliceutil.Map(patterns[index], func(flag string) bool { return flag == "t" }))
+	}
+	if isEvaluationError(err) || pg.HasCode(err, pgerrcode.QueryCanceled) && ctx.Err() == nil {
+		return false, nil
+	}
+	return hasEntries, err
+}
+
+// lookUpRows is hasOwnerEntries for the rows whose keys are NULL exactly where isNull is true. No index supports IS NOT DISTINCT FROM.
+func (probe indexProbe) lookUpRows(ctx context.Context, isNull []bool) (bool, error) {
+	var columns, computedColumns, selections, matches []string
+	for index, expression := range probe.Expressions {
+		column := fmt.Sprintf("cellshift_%d_value", index)
+		columns, selections = append(columns, column), append(selections, fmt.Sprintf("(pg_catalog.num_nulls(%s) = 1) = %t", expression, isNull[index]))
+		if isNull[index] {
+			matches = append(matches, expression+" IS NULL")
+		} else {
+			matches = append(matches, expression+" = "+column)
+		}
+		if !isPlainColumn(expression) {
+			computedColumns = append(computedColumns, column)
+		}
+	}
+	query := pg.FormatSQL(`WITH cellshift_row(location, @columns@) AS MATERIALIZED (SELECT ctid, @expressions@ @rows@ AND @selections@)
+		SELECT NOT EXISTS (SELECT location FROM cellshift_row EXCEPT SELECT found.ctid FROM (SELECT DISTINCT @columns@ FROM cellshift_row) entry,
+			LATERAL (SELECT ctid FROM ONLY @table@ WHERE @predicate@ AND @matches@ OFFSET 0) found);`, pg.Operands{
+		"expressions": strings.Join(probe.Expressions, ", "), "rows": probe.rowsSQL, "columns": strings.Join(columns, ", "), "table": probe.Table,
+		"selections": strings.Join(selections, " AND "), "predicate": probe.Predicate, "matches": strings.Join(matches, " AND "),
+	})
+	plan, err := probe.runScript(ctx, "EXPLAIN (FORMAT JSON) "+query)
+	if err != nil || !probe.searchesEntries(plan[0][0], computedColumns) {
+		return false, err
+	}
+	rows, err := probe.runScript(ctx, lookupTimeoutSQL+query)
+	return err == nil && rows[0][0] == "t", err
+}
+
+// searchesEntries reports whether plan compares computedColumns with the index's entries. Any other plan would only compute the expressions again.
+func (probe indexProbe) searchesEntries(plan string, computedColumns []string) bool {
+	filters := strings.Join(planFilterPattern.FindAllString(plan, -1), "")
+	return !slices.ContainsFunc(computedColumns, func(column string) bool { return strings.Contains(filters, column) }) &&
+		slices.ContainsFunc(probe.checker.indexes, func(scanned applicationIndex) bool {
+			return scanned.hasExpressionsOf(probe.applicationIndex) && strings.Contains(plan, `"Index Name": "`+scanned.Name+`"`)
+		})
+}
+
+// runScript runs script under one snapshot and in the table's expression context, rolls it back, and returns the rows of the statements that have succeeded.
+func (probe indexProbe) runScript(ctx context.Context, script string) (rows [][]string, err error) {
+	beginSQL := pg.SnapshotID("").GetBeginSQL() + plannerSettingsSQL + probe.checker.getEnterSQL(probe.applicationIndex)
+	transaction, err := probe.conn.BeginTx(ctx, pgx.TxOptions{BeginQuery: beginSQL})
+	if err != nil {
+		return nil, err
+	}
+	results, err := probe.conn.PgConn().Exec(ctx, script).ReadAll()
+	for _, result := range results {
+		for _, row := range result.Rows {
+			rows = append(rows, sliceutil.Map(row, func(value []byte) string { return string(value) }))
+		}
+	}
+	return rows, cmp.Or(err, transaction.Rollback(ctx))
+}

@@ -1,0 +1,22 @@
+# The check of an index's settings missed rows outside its sample
+
+**Found by** the fixer of [the first bug](bug-index-depends-on-client-settings.md), as a limit of that fix.
+
+**Symptom.** After a cutover, an index scan missed a row in a small partition, a row that was written after the gates, and rows whose function read a custom parameter.
+
+**Cause.** The check evaluated 32 pages of the largest partition under four parameters, looked up 100 rows, and skipped NULL entries. A custom parameter that the owner lacks gives exactly those.
+
+**Fix.** A gate scans all of the tenant's rows, throttled and beside the rounds. From its start each round checks its keys, the final one too. A batch is evaluated under the owner's settings and four variants of seven parameters. If a result differs or a variant fails, or a function's source reads a parameter that its definition does not set, every row must be found in the source's B-tree. Otherwise the cutover waits. The sample remains in preflight, to refuse early.
+
+**Rejected.**
+- Looking up every row of every such B-tree needs no variants. But SQL cannot search by the heap's location, so one row of a boolean function reads half the table, also in the pause.
+- Refusing every function without `SET` would refuse the common wrapper of `unaccent`.
+- A check in the verification of chunks would miss an index that is created later, and would stop a reverse job.
+
+**Wrong first try.** The lookup requires that no filter of its plan names the searched value. Its own selection of NULL patterns was such a filter, so correct indexes were refused.
+
+**Cost.** Only for tables with such an index: five evaluations of each row before the cutover, again after a mover's restart, and four more round trips beside the final round.
+
+**What remains.** A dependency that neither a variant nor the source shows, such as a C function that reads its own parameter. Nothing can decide that for arbitrary code.
+
+**Test.** `index-entry-of-rare-row-uses-owner-settings.sh` and `index-entry-of-late-row-uses-owner-settings.sh` in `test/bugs/documented`; `TestIndexesThatDependOnSettings`.
