@@ -30,10 +30,6 @@ func TestSourceStaysWithinTheWALBudgetWhileTheTargetIsDown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			budget := selectSize[int64](8<<20, 128<<20)
-			if *testcluster.ChecksTimeLimits && !*isLong {
-				// The controllers drop a slot at 90% of the budget, so the rest must hold the WAL of the time between two checks.
-				budget = 32 << 20
-			}
 			e := newEnvironment(t, environmentOptions{cluster: []testcluster.Option{testcluster.WithSetting("max_slot_wal_keep_size", fmt.Sprint(2*budget>>20, "MB"))}})
 			clients := e.startTraffic(selectSize(100.0, 1000.0))
 			epoch := e.prepareMove(&cellshiftv1.Limits{WalBudgetBytes: budget})

@@ -16,8 +16,9 @@ import (
 const (
 	// A slot outlives its last job by this long, because the next move can reuse it.
 	idleSlotTimeout = 3 * time.Second
-	// The slot is dropped at this fraction of the budget, so that the log stays within it between two checks.
+	// The slot is dropped when it would reach budgetFraction of the budget within growthPeriod, so that the log stays within the budget if a check is late.
 	budgetFraction = 0.9
+	growthPeriod   = 2 * time.Second
 )
 
 // slotGuard drops a cell's replication slot when no job needs it or it exceeds the WAL budget.
@@ -25,6 +26,28 @@ const (
 type slotGuard struct {
 	fleet      *Fleet
 	neededTime time.Time
+	growth     retentionGrowth
+}
+
+type retentionSample struct {
+	readTime      time.Time
+	retainedBytes int64
+}
+
+// retentionGrowth has the samples of the last growthPeriod, and the one before them.
+type retentionGrowth struct{ samples []retentionSample }
+
+// predictRetention records latest, and returns what the slot retains if it grows again as it has within the last growthPeriod.
+func (growth *retentionGrowth) predictRetention(latest retentionSample) int64 {
+	growth.samples = append(growth.samples, latest)
+	for len(growth.samples) > 1 && latest.readTime.Sub(growth.samples[1].readTime) >= growthPeriod {
+		growth.samples = growth.samples[1:]
+	}
+	leastBytes := latest.retainedBytes
+	for _, sample := range growth.samples {
+		leastBytes = min(leastBytes, sample.retainedBytes)
+	}
+	return 2*latest.retainedBytes - leastBytes
 }
 
 // enforceBudget returns the number of bytes that the slot retains.
@@ -46,8 +69,9 @@ func (g *slotGuard) enforceBudget(ctx context.Context, s session) (int64, error)
 	}
 	switch {
 	case retainedBytes == nil:
+		g.growth.samples = []retentionSample{{readTime: time.Now()}}
 		return 0, nil
-	case float64(*retainedBytes) > budgetFraction*float64(budget):
+	case float64(g.growth.predictRetention(retentionSample{time.Now(), *retainedBytes})) > budgetFraction*float64(budget):
 		slog.Warn("dropping a replication slot at its WAL budget", "cell", s.name, "retained_bytes", *retainedBytes, "budget_bytes", budget)
 	case time.Since(g.neededTime) < idleSlotTimeout:
 		return *retainedBytes, nil
