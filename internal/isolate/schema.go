@@ -102,7 +102,10 @@ func (programs programDirectory) copySchema(ctx context.Context, from domain.DSN
 		}
 		return nil
 	}
-	list := string(fenceEntryPattern.ReplaceAll(entries, nil))
+	list, err := omitOwnCatalogGrants(ctx, from, string(fenceEntryPattern.ReplaceAll(entries, nil)))
+	if err != nil {
+		return err
+	}
 	if err := restoreEntries(ctx, lateEntryPattern.ReplaceAllString(list, ""), to, restore); err != nil {
 		return err
 	}
