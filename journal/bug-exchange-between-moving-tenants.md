@@ -12,6 +12,6 @@
 
 **Rejected.** Evicting all of the round's rows is simpler, but an old copy would lack them for as long as the other move is paused.
 
-**Cost and limits.** The copy lacks the colliding rows until the other move has caught up; after 64 bisections, whole parts are evicted. A move that needs a parent key still fails if the other move is paused or copying for 30 s.
+**Cost and limits.** The copy lacks the colliding rows until the other move has caught up; after 64 bisections, whole parts are evicted. A move that needed a parent key [still failed](bug-parent-key-of-paused-move.md) if the other move was paused or copying for 30 s.
 
 **Test.** `exchange-of-parent-rows-fails-move.sh` and `exchange-of-unique-values-blocks-both-moves.sh` in `test/bugs/ownership`.

@@ -56,7 +56,8 @@ func (applier *Applier) classifyCollision(ctx context.Context, err error) error 
 		return err
 	}
 	if collision.isParentKey {
-		return fmt.Errorf("%w: a row of %s has passed to this tenant from tenant %q, whose move still holds its key; repeat this move when that one has caught up", ErrClaimedKey, collision.tableName, owner)
+		return &BlockedError{Cause: fmt.Errorf("%w: a row of %s has passed to this tenant from tenant %q, whose move still holds its key: "+
+			"that tenant's copy must be complete and current, and none of its rows may name the key; resume its move if it is paused, or abort or purge it", ErrClaimedKey, collision.tableName, owner)}
 	}
 	return &BlockedError{Cause: fmt.Errorf("%w: a row or a unique value has passed to this tenant from tenant %q, whose copy on the target is outdated in %s: "+
 		"that tenant's replication must catch up; resume its move if it is paused, or abort or purge it", errOutdatedCopy, owner, collision.tableName)}
