@@ -10,6 +10,8 @@
 
 **What failed.** A tester of the fix found that the printed statement left every move waiting for an outdated fence: the catalog digest omitted the event triggers, so no controller regenerated the trigger functions. My script had passed on a mover's cached check. The digest now has them (`added-event-triggers-leave-fence-outdated.sh`). An isolation also failed only after it had created its cell; the plan now refuses it (`isolate-without-superuser-is-refused.sh`).
 
-**What remains.** The brief does not mention managed services, but the documents promise moves with a role without superuser, and nothing has been run on a service. So an operator can waive the check for a cell, and then has the first two bugs. Refusing the rows without an owner after a swap was rejected: it would also refuse the neighbours' backfill of the new column, and would leave new tables open.
+**What remains.** The brief does not mention managed services, but the documents promise moves with a role without superuser, and nothing has been run on a service. So an operator can waive the check for a cell, and then has the first bug. `bug-swapped-column-without-event-triggers.md` fixes the second.
 
-**Test.** `migrations/move-without-event-triggers-is-not-refused.sh` and `hide-unowned-without-event-triggers-forces-later-policy.sh`. The two scripts `*-without-event-triggers-is-unfenced.sh` set the waiver, and are expected to fail.
+**A second attempt at new tables.** `CREATE TABLE` with built-in types, and an `INSERT` into it, read no object that Cellshift could own. Their only hooks are event triggers, access methods and loaded libraries, which need a superuser, and privileges. `ALTER DEFAULT PRIVILEGES FOR ROLE app REVOKE INSERT ON TABLES FROM app` does refuse the script's insert. But it also refuses every temporary table and every migration that fills its new table, and the migration's usual `GRANT` to the application's role opens the table again. Removing the waiver would end the bug, and with it every move on a service without event triggers, which the documents promise.
+
+**Test.** `migrations/move-without-event-triggers-is-not-refused.sh` and `hide-unowned-without-event-triggers-forces-later-policy.sh`. `new-table-without-event-triggers-is-unfenced.sh` sets the waiver, and is expected to fail.

@@ -165,3 +165,33 @@ func TestRuleThatCannotBeEvaluatedFailsOnlyAfterMove(t *testing.T) {
 	f.moveAway()
 	require.ErrorContains(t, f.try(f.app, "UPDATE attachment SET n = 2"), "tenancy rule of table public.attachment cannot be evaluated")
 }
+
+func TestEmptyOwnerColumnUnfencesNoRowWithoutEventTriggers(t *testing.T) {
+	t.Parallel()
+	for _, columnType := range []string{"bigint", "int"} {
+		t.Run(columnType, func(t *testing.T) {
+			t.Parallel()
+			f := newFixtureIn(t, newUnprivilegedDatabase(t), "", "")
+			f.moveAway()
+			f.execute(f.app, neighbourWrite+"; ALTER TABLE project RENAME org_id TO old_org_id; ALTER TABLE project ADD org_id "+columnType)
+			for range 2 {
+				for _, sql := range []string{
+					tenantWrite, "DELETE FROM project WHERE id = 11", "UPDATE note SET n = 1 WHERE id = 100",
+					"INSERT INTO attachment VALUES (1001, 100)", "DELETE FROM attachment WHERE id = 1000",
+				} {
+					require.ErrorContains(t, f.try(f.app, sql), `replaced column "old_org_id" of table public.project`, sql)
+				}
+				require.Error(t, f.try(f.app, "INSERT INTO project VALUES (12, 1)"))
+				f.execute(f.app, "BEGIN;"+neighbourWrite+`; INSERT INTO project VALUES (30); INSERT INTO note VALUES (300);
+					UPDATE project SET org_id = old_org_id WHERE id = 20; UPDATE attachment SET n = 1 WHERE id = 2000; ROLLBACK`)
+				f.install()
+			}
+			f.execute(f.app, "ALTER TABLE project RENAME org_id TO new_org_id; ALTER TABLE project RENAME old_org_id TO org_id")
+			for range 2 {
+				f.requireRefused(fence.StateSealed, tenantWrite)
+				f.execute(f.app, neighbourWrite)
+				f.install()
+			}
+		})
+	}
+}

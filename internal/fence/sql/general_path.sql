@@ -74,6 +74,12 @@ $template$);
         FOUND := cellshift.guard_claims(root, TG_RELID, new_tid, %s, old_hashes, new_hashes, parent_owners) IS NULL;
     END IF;$template$, properties ->> 'link_enforced');
     END IF;
+    IF (properties -> 'can_be_disowned')::boolean THEN
+        claims := concat(claims, $template$
+    IF new_owner IS NULL AND NOT (CASE TG_OP WHEN 'DELETE' THEN old_owner IS NOT NULL OR old_is_dangling ELSE new_is_dangling END) THEN
+        PERFORM cellshift.guard_disowned_row(root, CASE TG_OP WHEN 'DELETE' THEN OLD ELSE NEW END);
+    END IF;$template$);
+    END IF;
     RETURN format($template$
 DECLARE
     is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; has_undeclared_type boolean;
@@ -98,10 +104,13 @@ END$template$, CASE WHEN recovery IS NULL THEN statements ELSE cellshift.render_
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.render_general_path(bound jsonb, has_handler boolean) RETURNS text
-LANGUAGE sql STABLE RETURN cellshift.render_write_rule(bound, jsonb_build_object(
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN cellshift.render_write_rule(bound, jsonb_build_object('can_be_disowned', NOT cellshift.has_event_triggers(),
         'link_columns', quote_literal(cellshift.get_array(bound, 'link_columns')), 'link_enforced', quote_literal(cellshift.get_array(bound, 'link_enforced')),
         'has_enforced_ancestors', bound ? 'has_enforced_ancestors', 'has_fallback_descendants', quote_nullable(bound ->> 'has_fallback_descendants')),
-    CASE WHEN has_handler THEN 'PERFORM cellshift.guard_unbound_change(root, TG_RELID, TG_OP, old_tid, new_tid, OLD, NEW); RETURN;' END);
+        CASE WHEN has_handler THEN 'PERFORM cellshift.guard_unbound_change(root, TG_RELID, TG_OP, old_tid, new_tid, OLD, NEW); RETURN;' END);
+END $$;
 
 -- Defines guard_unbound_change, which binds the table's definition and evaluates each template as dynamic SQL, slowly.
 -- If the rule cannot be evaluated at all, the write passes only on a cell that no move has affected.
@@ -116,7 +125,7 @@ DECLARE
     properties jsonb := jsonb_build_object(
         'link_columns', $sql$cellshift.get_array(bound, 'link_columns')$sql$, 'link_enforced', $sql$cellshift.get_array(bound, 'link_enforced')::boolean[]$sql$,
         'has_enforced_ancestors', $sql$bound ? 'has_enforced_ancestors'$sql$, 'has_fallback_descendants', $sql$(bound -> 'has_fallback_descendants')::boolean$sql$,
-        'is_shared', $sql$(bound -> 'is_shared')::boolean$sql$);
+        'is_shared', $sql$(bound -> 'is_shared')::boolean$sql$, 'can_be_disowned', true);
 BEGIN
     EXECUTE format($sql$CREATE OR REPLACE FUNCTION cellshift.guard_unbound_change(root oid, leaf oid, operation text, old_tid tid, new_tid tid,
         old_row anyelement, new_row anyelement) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS %L$sql$, format($template$

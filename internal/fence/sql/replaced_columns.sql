@@ -60,3 +60,57 @@ BEGIN
         END LOOP;
     END LOOP;
 END $$;
+
+-- Without the event triggers no such statement is refused, so the fence refuses the writes of the rows that it has left without their tenant.
+CREATE OR REPLACE FUNCTION cellshift.needs_former_columns() RETURNS boolean
+LANGUAGE sql STABLE RETURN NOT cellshift.has_event_triggers() AND (cellshift.has_moving_tenant() OR EXISTS (SELECT FROM cellshift.ownership WHERE has_departed));
+
+-- The current names of the columns that have passed an owner column's name to another.
+CREATE OR REPLACE FUNCTION cellshift.list_former_owner_columns(fenced cellshift.fenced_table) RETURNS text[]
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(SELECT attname::text FROM pg_attribute
+        WHERE attrelid = fenced.relation AND NOT fenced.definition -> 'owner_column_names' ? attname AND (fenced.definition -> 'former_owner_columns' ? attname
+            OR attname IN (SELECT former_name FROM cellshift.list_replaced_columns(fenced) WHERE fenced.definition -> 'owner_column_names' ? column_name))
+        ORDER BY attnum);
+END $$;
+
+-- Keeps the former owner columns of root in new_definition, whose registration replaces the columns' numbers.
+CREATE OR REPLACE FUNCTION cellshift.add_former_owner_columns(root oid, new_definition jsonb) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN coalesce((SELECT new_definition || jsonb_build_object('former_owner_columns', former_names)
+        FROM cellshift.fenced_table, cellshift.list_former_owner_columns(fenced_table) AS former_names
+        WHERE relation = root AND cellshift.needs_former_columns() AND former_names <> '{}'), new_definition);
+END $$;
+
+-- Refuses the write of image, a row of root without a tenant, if a former owner column of root or of an ancestor can name one that is not active.
+CREATE OR REPLACE FUNCTION cellshift.guard_disowned_row(root oid, image anyelement) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    fenced cellshift.fenced_table;
+    former record;
+    column_name text;
+    value text;
+BEGIN
+    SELECT * INTO fenced FROM cellshift.fenced_table WHERE relation = root AND cellshift.needs_former_columns();
+    FOR former IN
+        SELECT relation, unnest(cellshift.list_former_owner_columns(fenced_table)) AS name FROM cellshift.fenced_table WHERE relation = ANY (fenced.ancestors || fenced.relation)
+    LOOP
+        EXIT WHEN NOT cellshift.evaluate_template(cellshift.bind_record(fenced), 'needs_owner', image, true);
+        FOR column_name IN
+            SELECT cellshift.quote_name(former.name) WHERE former.relation = root
+            UNION ALL
+            SELECT bound_name FROM cellshift.bind_columns(fenced, root) WHERE former.relation = ANY (fenced.ancestors) AND bound_name IS NOT NULL
+                AND quoted_name IN (SELECT cellshift.quote_name(unnest(cellshift.get_array(fenced.definition, 'owner_column_names'))))
+        LOOP
+            EXECUTE format('SELECT cellshift.format_value(($1).%s)', column_name) INTO value USING image;
+            -- In a table without ancestors, value is the tenant's key.
+            IF value IS NOT NULL AND (fenced.ancestors <> '{}' OR cellshift.get_state(value) <> 'active') THEN
+                RAISE EXCEPTION 'this row of table % may belong to a tenant that is moving or has left, because a migration has replaced column % of table % with one that lacks its values',
+                    root::regclass, cellshift.quote_name(former.name), former.relation::regclass USING ERRCODE = 'object_not_in_prerequisite_state',
+                    HINT = 'Give both columns their previous names. Then, under cellshift migrate, copy the values to the new column, rename both, and drop the old one last.';
+            END IF;
+        END LOOP;
+    END LOOP;
+END $$;

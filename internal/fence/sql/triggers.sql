@@ -131,7 +131,7 @@ BEGIN
         OR cellshift.quote_table(root) IS DISTINCT FROM new_definition ->> 'name' THEN
         RAISE EXCEPTION 'table % has changed since its schema was loaded', new_definition ->> 'name' USING ERRCODE = 'undefined_column';
     END IF;
-    fenced := ROW(root, new_definition, digest, new_definition ->> 'name', cellshift.get_array(new_definition, 'ancestors')::oid[],
+    fenced := ROW(root, cellshift.add_former_owner_columns(root, new_definition), digest, new_definition ->> 'name', cellshift.get_array(new_definition, 'ancestors')::oid[],
         fenced.column_names, fenced.column_numbers, fenced.column_types, NULL::bytea);
     IF EXISTS (SELECT FROM cellshift.row_assignment) THEN
         PERFORM cellshift.migrate_assignments(root, cellshift.bind_record(fenced));
