@@ -8,25 +8,23 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // Departure describes a cell that lost a tenant without assigning its shared rows: by a cutover in format version 2, or by a forced
 // seal after a restore. Those rows stayed behind. One that nothing has changed since is an earlier version of the tenant's row with its key.
 type Departure struct {
-	tenant domain.TenantKey
-	// sealXID is the transaction that sealed the tenant. It is empty if the cell has no such departure.
-	sealXID string
+	tenant      domain.TenantKey
+	hasOccurred bool
 }
 
 // ReadDeparture returns the zero value unless the tenant has left conn's cell in that way.
 func ReadDeparture(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) (Departure, error) {
 	departure := Departure{tenant: tenant}
 	// Every cutover that assigns rows is announced.
-	err := conn.QueryRow(ctx, `SELECT coalesce((SELECT seal_xid::text FROM cellshift.ownership JOIN cellshift.seal_counter USING (tenant), cellshift.widen_xid(seal_counter.xmin) AS seal_xid
-		WHERE tenant = $1 AND has_departed AND seal_xid < pg_snapshot_xmax(pg_current_snapshot())
-			AND NOT EXISTS (SELECT FROM cellshift.cutover_announcement WHERE tenant = $1)), '')`, pgx.QueryExecModeExec, tenant).Scan(&departure.sealXID)
+	err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cellshift.ownership WHERE tenant = $1 AND has_departed AND cellshift.find_seal_xid(tenant) IS NOT NULL
+		AND NOT EXISTS (SELECT FROM cellshift.cutover_announcement WHERE tenant = $1))`, pgx.QueryExecModeExec, tenant).Scan(&departure.hasOccurred)
 	if err != nil {
 		return Departure{}, fmt.Errorf("read the departure of tenant %s: %w", tenant, err)
 	}
@@ -34,14 +32,14 @@ func ReadDeparture(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey)
 }
 
 // HasOccurred reports whether the cell can have rows that the tenant has left behind.
-func (departure Departure) HasOccurred() bool { return departure.sealXID != "" }
+func (departure Departure) HasOccurred() bool { return departure.hasOccurred }
 
 // GetUnchangedPredicate is true for a row, called alias, that was last written before the departure.
 func (departure Departure) GetUnchangedPredicate(alias string) string {
 	if !departure.HasOccurred() {
 		return "false"
 	}
-	return "cellshift.widen_xid(" + alias + ".xmin) < " + pg.QuoteLiteral(departure.sealXID) + "::xid8"
+	return fence.GetPrecedesSealPredicate(departure.tenant, alias)
 }
 
 // GetUnusedPredicate is true for a row of table, called alias, that no other tenant's row references, directly or through

@@ -97,7 +97,7 @@ type BoundaryWriteID string
 
 // ListBoundaryWrites returns up to maxCount of the tenant's unchecked writes.
 func ListBoundaryWrites(ctx context.Context, querier pg.Querier, tenant domain.TenantKey, maxCount int) ([]BoundaryWrite, error) {
-	rows, _ := querier.Query(ctx, `SELECT id::text, cause, relation, array_replace(key, NULL, '') FROM cellshift.boundary_write
+	rows, _ := querier.Query(ctx, `SELECT id::text, cause, relation::oid, array_replace(key, NULL, '') FROM cellshift.boundary_write
 		WHERE tenant = $1 ORDER BY tenant, boundary_write.id LIMIT $2`, tenant, maxCount) // CollectRows reports the error.
 	writes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[BoundaryWrite])
 	return writes, wrapError("list boundary writes", tenant, err)

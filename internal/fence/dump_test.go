@@ -113,3 +113,16 @@ func TestDefaultPrivilegesDoNotExposeSavedRows(t *testing.T) {
 	f.install()
 	f.execute(f.app, readSQL)
 }
+
+func TestBoundaryWritesFollowRestoredTables(t *testing.T) {
+	t.Parallel()
+	original := newFixture(t, boundaryTables, boundaryRules)
+	original.beginExport()
+	original.execute(original.app, "INSERT INTO export_job VALUES (1, 100)")
+	f := original.restoreInto(pgtest.NewDatabase(t))
+	f.install()
+	writes, err := fence.ListBoundaryWrites(f.ctx, f.admin, "1", 10)
+	require.NoError(t, err)
+	require.Len(t, writes, 1)
+	require.Equal(t, f.queryText(f.admin, "'export_job'::regclass::oid"), fmt.Sprint(writes[0].TableOID))
+}

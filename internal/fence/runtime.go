@@ -61,6 +61,7 @@ var (
 		"export_generation",
 		"owner_cache",
 		"transitions",
+		"seal_transactions",
 		"tenant_sequences",
 		"void",
 		"cell_identity",

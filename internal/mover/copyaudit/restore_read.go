@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -93,19 +94,15 @@ func getValuesSQL(table *transfer.Table, side transfer.Side) string {
 // readOldCopy sets the oldCopyEvidence. An unchanged row replaces its stored text, because it has followed the migrations since.
 func (restoration *Restoration) readOldCopy(ctx context.Context, current page) error {
 	side := current.table.Target
-	// Only a seal writes seal_counter.
-	isUnchanged := func(alias string) string {
-		return "cellshift.widen_xid(" + alias + ".xmin) < (SELECT cellshift.widen_xid(xmin) FROM cellshift.seal_counter WHERE tenant = " + pg.QuoteLiteral(side.Tenant) + ")"
-	}
 	areParentsUnchanged := "true"
 	for _, reference := range side.References {
 		if parent := reference.Parent; parent.Kind == tenancy.KindOwned && parent != restoration.RootTable && !reference.AllowsDangling {
 			areParentsUnchanged += fmt.Sprintf(" AND ((%s) IS NOT TRUE OR EXISTS (SELECT FROM %s p WHERE %s AND %s))",
-				reference.GetNamingPredicate(alias), parent.GetRelation(), reference.GetJoinCondition(alias, "p"), isUnchanged("p"))
+				reference.GetNamingPredicate(alias), parent.GetRelation(), reference.GetJoinCondition(alias, "p"), fence.GetPrecedesSealPredicate(side.Tenant, "p"))
 		}
 	}
 	query := fmt.Sprintf("SELECT %s, %s, %s %s AND %s AND %s", side.GetKeySQL(side.Key), getValuesSQL(current.table, side), areParentsUnchanged,
-		side.GetKeysSQL(current.listKeys()), side.GetCopiedPredicate(), isUnchanged(alias))
+		side.GetKeysSQL(current.listKeys()), side.GetCopiedPredicate(), fence.GetPrecedesSealPredicate(side.Tenant, alias))
 	for _, candidate := range current.candidates {
 		candidate.oldCopyEvidence = oldCopyEvidence{}
 	}

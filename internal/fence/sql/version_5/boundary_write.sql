@@ -4,7 +4,8 @@ CREATE TABLE IF NOT EXISTS cellshift.boundary_write (
     tenant text COLLATE "C" NOT NULL,
     id uuid NOT NULL DEFAULT gen_random_uuid(),
     cause text NOT NULL CHECK (cause IN ('referrer', 'unowned', 'own_change', 'other_change')),
-    relation oid NOT NULL,
+    -- Unlike an oid, a regclass survives a restore from pg_dump.
+    relation regclass NOT NULL,
     -- NULL stands for every row of the table, whose key has changed since the write.
     key text[],
     PRIMARY KEY (tenant, id)
