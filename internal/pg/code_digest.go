@@ -25,19 +25,25 @@ const ApplicationObjectsSQL = `WITH
 			FROM routines JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = routines.oid
 			WHERE classid = ANY ('{pg_trigger, pg_rewrite, pg_policy, pg_attrdef, pg_constraint, pg_type, pg_operator, pg_cast, pg_class}'::regclass[])) `
 
-// FormatCodeDigestSQL returns a query for a value that changes with those objects, and one that changes with the
-// installation of the fence, and with the rows of pg_db_role_setting for which roleCondition holds.
+// UserTypesSQL is a FROM item for the user-defined types that are not temporary, as types, with their namespaces.
+const UserTypesSQL = `pg_type AS types JOIN pg_namespace ON pg_namespace.oid = typnamespace AND types.oid >= 16384 AND NOT starts_with(nspname, 'pg_temp_')`
+
+// TypeDigestSQL returns a value that changes with the OIDs, names and kinds of those types, and at a restart of the server.
+const TypeDigestSQL = `SELECT concat(extract(epoch FROM pg_postmaster_start_time()), ' ', sum(hashtextextended(concat(typtype, nspname, '.', typname), types.oid::int8))) FROM ` + UserTypesSQL
+
+// FormatCodeDigestSQL returns a query for a value that changes with ApplicationObjectsSQL, for one that changes with the
+// installation of the fence, and with the rows of pg_db_role_setting for which roleCondition holds, and for TypeDigestSQL.
 func FormatCodeDigestSQL(roleCondition string) string {
 	return ApplicationObjectsSQL + `SELECT concat(count(*), ' ', sum(version::text::int8)),
 			(SELECT concat(to_regnamespace('cellshift')::oid, ' ', md5(string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole))) FROM pg_db_role_setting
-			WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND ` + roleCondition + `)
+			WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND ` + roleCondition + `), (` + TypeDigestSQL + `)
 		FROM (SELECT xmin FROM routines UNION ALL SELECT xmin FROM rules UNION ALL SELECT xmin FROM policies UNION ALL SELECT xmin FROM defaults
 			UNION ALL TABLE cached_sequences UNION ALL TABLE sequence_reads UNION ALL TABLE global_read_check UNION ALL SELECT xmin FROM implicit_calls) AS objects (version)`
 }
 
 // ReadCodeVersion returns a hash that changes with the result of FormatCodeDigestSQL for any role.
 func ReadCodeVersion(ctx context.Context, querier Querier) (version int64, err error) {
-	if err := querier.QueryRow(ctx, "SELECT hashtextextended(digests::text, 0) FROM ("+FormatCodeDigestSQL("true")+") AS digests (code, defaults)").Scan(&version); err != nil {
+	if err := querier.QueryRow(ctx, "SELECT hashtextextended(digests::text, 0) FROM ("+FormatCodeDigestSQL("true")+") AS digests (code, defaults, types)").Scan(&version); err != nil {
 		return 0, fmt.Errorf("read the version of the application's code: %w", err)
 	}
 	return version, nil

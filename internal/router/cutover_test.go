@@ -267,7 +267,7 @@ func TestPreparedStatementsAndTypesSurviveCutover(t *testing.T) {
 	// A client that first meets the type on the new cell can look it up there.
 	result := uninformed.PgConn().ExecParams(f.ctx, "SELECT mood FROM item", nil, nil, nil, nil).Read()
 	require.NoError(t, result.Err)
-	require.NotEqual(t, mood.OID, result.FieldDescriptions[0].DataTypeOID)
+	require.Equal(t, mood.OID, result.FieldDescriptions[0].DataTypeOID)
 	require.Equal(t, "mood", f.queryText(uninformed, fmt.Sprint("SELECT typname FROM pg_type WHERE oid = ", result.FieldDescriptions[0].DataTypeOID)))
 }
 

@@ -121,6 +121,8 @@ type round struct {
 	noticeDeadline time.Time
 	// committingTenants has the session's tenant at each translated COMMIT that has not completed.
 	committingTenants []*routes.Tenant
+	// columns are those of the rows that the client is receiving, or nil if none needs translation.
+	columns *resultColumns
 	// deferredTag is a CommandComplete that the client gets with the next ReadyForQuery, unless an error precedes that.
 	deferredTag wire.Message
 	// undoLength is the length of the undo log before the message that is being translated.
@@ -146,8 +148,8 @@ func (e *exchange) sendSync() {
 	e.expectResponse(wire.Sync, originRouter)
 }
 
-func (e *exchange) sendPrepare(target *pool.Statement, parameterTypes []uint32, source origin) *pool.Prepared {
-	prepared := e.backend.AppendPrepare(target, parameterTypes)
+func (e *exchange) sendPrepare(target *pool.Statement, sql string, parameterTypes []uint32, source origin) *pool.Prepared {
+	prepared := e.backend.AppendPrepare(target, sql, parameterTypes)
 	e.expectResponse(wire.Close, originRouter).parsed = target
 	e.expectResponse(wire.Parse, source).parsed = target
 	return prepared
@@ -160,7 +162,7 @@ func (e *exchange) sendInternal(statement *pool.Statement, arguments []byte, sou
 		hidden = originRouter
 	}
 	if e.backend.FindPrepared(statement.Name) == nil {
-		e.sendPrepare(statement, nil, hidden)
+		e.sendPrepare(statement, statement.SQL, nil, hidden)
 	}
 	portal := ""
 	if bound := e.portals.unnamed; bound != nil && !isLocal(bound.info) {
@@ -235,7 +237,7 @@ func (e *exchange) flushOutput() error {
 // failStatement reports an error of the router's own, after the responses to earlier messages.
 func (e *exchange) failStatement(failure *pgconn.PgError) error {
 	if e.backend != nil {
-		e.sendPrepare(failingStatement, nil, originRouter)
+		e.sendPrepare(failingStatement, failingStatement.SQL, nil, originRouter)
 		e.pending[len(e.pending)-1].replacement = failure
 		return e.receiveResponses()
 	}

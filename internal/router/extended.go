@@ -2,6 +2,7 @@ package router
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -124,6 +125,12 @@ func (tr *translator) translateBind(message wire.Message) error {
 		return err
 	}
 	tr.attacher.sampleRead(bound.info, bound.SQL, bound.ParameterTypes, arguments)
+	if bound.catalogQuery != nil {
+		arguments = tr.types.translateArguments(arguments)
+	}
+	if formats := wire.FindResultFormats(arguments); len(portal) == 0 && !slices.Equal(formats, bound.resultFormats) {
+		bound.resultFormats = slices.Clone(formats)
+	}
 	tr.backend.Output = wire.AppendBind(tr.backend.Output, portal, bound.Name, arguments)
 	tr.expectResponse(wire.Bind, originClient)
 	tr.portals.setStatement(string(portal), bound)
@@ -169,6 +176,9 @@ func (tr *translator) translateDescribe(message wire.Message) error {
 	if err := tr.attachForDescription(described); err != nil {
 		return err
 	}
+	if described != cursorStatement {
+		described.isDescribed = true
+	}
 	if target == wire.TargetPortal {
 		tr.forwardMessage(message).statement = tr.portals.getStatement(name)
 		return nil
@@ -201,8 +211,7 @@ func (tr *translator) translateExecute(message wire.Message) error {
 	if executed == tr.statements.unnamed {
 		executed.hasRun = true
 	}
-	execution := tr.forwardMessage(message)
-	execution.statement, execution.readsTypes = executed, info.Flags.Has(sqlscan.FlagReadsTypes)
+	tr.sendExecute(message, portal, executed)
 	switch {
 	case info.Kind == sqlscan.KindCopyIn:
 		return tr.receiveCopyResponses()
@@ -219,6 +228,18 @@ func (tr *translator) translateExecute(message wire.Message) error {
 		return tr.receiveResponses()
 	}
 	return nil
+}
+
+// sendExecute queues a client's Execute, after a Describe if the translation of its rows needs one.
+func (tr *translator) sendExecute(message wire.Message, portal []byte, executed *statement) {
+	if len(portal) == 0 && (executed.isDescribed || executed.catalogQuery == nil && len(executed.resultFormats) <= 2) {
+		execution := tr.forwardMessage(message)
+		execution.statement, execution.resultFormats = executed, executed.resultFormats
+		return
+	}
+	tr.backend.Output = wire.AppendTargeted(tr.backend.Output, wire.Describe, wire.TargetPortal, string(portal))
+	tr.expectResponse(wire.Describe, originRouter).catalogQuery = executed.catalogQuery
+	tr.forwardMessage(message)
 }
 
 func (tr *translator) executeLocalPortal(executed *statement) error {

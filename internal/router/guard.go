@@ -189,7 +189,7 @@ func (g readGuard) prepareGuard(form guardForm) *pool.Statement {
 	}
 	guard := form.getStatement(generation)
 	if prepared := g.backend.FindPrepared(guard.Name); prepared == nil || prepared.Source.SQL != guard.SQL {
-		g.sendPrepare(guard, nil, originRouter)
+		g.sendPrepare(guard, guard.SQL, nil, originRouter)
 	}
 	return guard
 }

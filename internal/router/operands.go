@@ -1,7 +1,6 @@
 package router
 
 import (
-	"encoding/binary"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,17 +28,8 @@ type boundParameters struct {
 
 // listParameters returns the values in the arguments of Bind.
 func listParameters(arguments []byte) [][]byte {
-	if len(arguments) < 2 {
-		return nil
-	}
-	valuesOffset := min(2+2*int(binary.BigEndian.Uint16(arguments)), len(arguments))
-	return slices.Collect(wire.IterateValues(arguments[valuesOffset:]))
-}
-
-// isBinary requires that a value with index exists. A single format code applies to all values.
-func (p boundParameters) isBinary(index int) bool {
-	formatCount := int(binary.BigEndian.Uint16(p.arguments))
-	return formatCount > 0 && binary.BigEndian.Uint16(p.arguments[2+2*min(index, formatCount-1):]) == pgtype.BinaryFormatCode
+	_, values, _, _ := wire.SplitArguments(arguments)
+	return values
 }
 
 // resolveOperand returns the text that the server computes for operand.
@@ -55,7 +45,8 @@ func (p boundParameters) resolveOperand(operand sqlscan.Operand) (value string, 
 }
 
 func (p boundParameters) decodeParameter(operand sqlscan.Operand) (value string, isKnown bool) {
-	index, values := operand.Parameter-1, listParameters(p.arguments)
+	index := operand.Parameter - 1
+	formats, values, _, _ := wire.SplitArguments(p.arguments)
 	if index >= len(values) || values[index] == nil {
 		return "", false
 	}
@@ -66,7 +57,7 @@ func (p boundParameters) decodeParameter(operand sqlscan.Operand) (value string,
 		typeOID = castTypes[operand.Casts[0]]
 	}
 	switch {
-	case !p.isBinary(index):
+	case !formats.IsBinary(index):
 	case isIntegerType(typeOID) && len(data) > 0:
 		number := int64(int8(data[0]))
 		for _, next := range data[1:] {

@@ -85,16 +85,17 @@ func (tr *translator) sendAutocommitQuery(message wire.Message, sql string, stat
 	isGuardExecuted := tr.transaction.tenant != nil && (len(tr.pending) == pendingCount || tr.pending[len(tr.pending)-1].source != originBoundGuard)
 	tr.recordProgress(info, sql)
 	tr.backend.Unnamed = nil
-	followUps, readsTypes := tr.listFollowUps(info, sql), info.Flags.Has(sqlscan.FlagReadsTypes)
+	followUps := tr.listFollowUps(info, sql)
 	if !isGuardExecuted && len(followUps) == 0 && !tr.guard.needsImplicitCommitGuard() {
-		tr.forwardMessage(message).readsTypes = readsTypes
+		tr.forwardStatement(message, info, sql)
 		return nil
 	}
+	sql, query := tr.translateCatalogQuery(info, sql)
 	output := wire.AppendBind(wire.AppendParse(tr.backend.Output, "", sql, nil), "", "", textResultArguments)
 	tr.backend.Output = wire.AppendExecute(wire.AppendTargeted(output, wire.Describe, wire.TargetPortal, ""), "")
 	for _, requestType := range []byte{wire.Parse, wire.Bind, wire.Describe, wire.Execute} {
 		expected := tr.expectResponse(requestType, originClient)
-		expected.isConvertedQuery, expected.readsTypes = true, readsTypes
+		expected.isConvertedQuery, expected.catalogQuery = true, query
 	}
 	tr.sendFollowUps(followUps)
 	tr.sendCommittingSync()
@@ -117,8 +118,17 @@ func (tr *translator) forwardQuery(message wire.Message, info *sqlscan.Statement
 	tr.attacher.sampleRead(info, sql, nil, noArguments)
 	tr.recordExecution(info, sql)
 	tr.backend.Unnamed = nil
-	tr.forwardMessage(message).readsTypes = info.Flags.Has(sqlscan.FlagReadsTypes)
+	tr.forwardStatement(message, info, sql)
 	return nil
+}
+
+// forwardStatement queues a Query with the one statement sql, or a FunctionCall.
+func (tr *translator) forwardStatement(message wire.Message, info *sqlscan.Statement, sql string) {
+	sql, query := tr.translateCatalogQuery(info, sql)
+	if query != nil {
+		message = wire.AppendText(nil, wire.Query, sql)
+	}
+	tr.forwardMessage(message).catalogQuery = query
 }
 
 func classifyFunctionCall(message wire.Message) *sqlscan.Statement {

@@ -22,7 +22,7 @@ func (f *fixture) runCutover() {
 func (f *fixture) beginKnownMove() {
 	conn := f.connectClient("app@1")
 	f.beginMove()
-	for f.queryText(f.admins[1], "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND query LIKE '%pg_type%' AND usename = 'app'") == "0" {
+	for f.queryText(f.admins[1], "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND query ~ 'pg_type|cellshift' AND usename = 'app'") == "0" {
 		f.executeSQL(conn, "SELECT 1")
 	}
 }

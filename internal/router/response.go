@@ -42,7 +42,6 @@ type expectation struct {
 	// requestType is the type of the message that was sent, or 0 for reply.
 	requestType byte
 	source      origin
-	readsTypes  bool
 	undoLength  int
 	// isConvertedQuery means that the client has sent a Query, and sees only the responses that a Query has.
 	isConvertedQuery bool
@@ -54,6 +53,10 @@ type expectation struct {
 	statement *statement
 	prepared  *pool.Prepared
 	script    *script
+	// catalogQuery is nil unless the message runs or describes one, and neither statement nor script has it.
+	catalogQuery *catalogQuery
+	// resultFormats are those of the portal of an Execute with a statement.
+	resultFormats wire.Formats
 	// replacement is the error that the client gets for a message that was made to fail.
 	replacement *pgconn.PgError
 }
@@ -147,8 +150,7 @@ func (r responseReader) readResponse(current *expectation) (wire.Message, error)
 		if size <= maxUnreservedSize {
 			break
 		}
-		needsTranslation := current.statement != nil && current.statement.columns != nil && r.types.hasOtherOrigin(r.group)
-		if messageType != wire.DataRow && messageType != wire.CopyData || current.getOrigin() != originClient || needsTranslation || r.isReplaying() {
+		if messageType != wire.DataRow && messageType != wire.CopyData || current.getOrigin() != originClient || messageType == wire.DataRow && r.getColumns(current).needsTranslation() || r.isReplaying() {
 			if err := r.memory.reserveMemory(r.transaction.tenant, size); err != nil {
 				return nil, err
 			}
@@ -178,20 +180,17 @@ func (r responseReader) handleResult(current *expectation, message wire.Message)
 		if source == originGuard {
 			r.recordAdmission(message)
 		}
-		if source == originClient && current.readsTypes {
-			r.types.recordRow(r.group, message)
-		}
-		if current.statement != nil && current.statement.columns != nil {
-			r.types.translateRow(r.group, current.statement.columns, message)
+		if source == originClient && r.getColumns(current).needsTranslation() {
+			message = r.types.translateRow(r.round.columns, message)
 		}
 	case wire.ParameterDescription, wire.RowDescription, wire.NoData:
-		if current.statement != nil && message.GetType() == wire.RowDescription {
-			current.statement.columns = findEmbeddingColumns(r.group, message)
+		if message.GetType() == wire.RowDescription && (source == originClient || current.requestType == wire.Describe) {
+			r.recordColumns(current, message)
 		}
 		if current.prepared != nil {
 			current.statement.recordDescription(current.prepared, message)
 		} else if source == originClient {
-			r.types.translateDescription(r.group, message)
+			r.types.translateDescription(message)
 		}
 		isLast = current.requestType == wire.Describe && message.GetType() != wire.ParameterDescription
 	case wire.CommandComplete:
@@ -211,6 +210,9 @@ func (r responseReader) handleResult(current *expectation, message wire.Message)
 		}
 		isLast = !current.endsWithReadyForQuery()
 	}
+	if err := r.types.takeError(); err != nil {
+		return false, err
+	}
 	if source != originClient || current.isConvertedQuery && slices.Contains([]byte{wire.ParseComplete, wire.BindComplete, wire.NoData}, message.GetType()) {
 		return isLast, nil
 	}
@@ -221,6 +223,26 @@ func (r responseReader) handleResult(current *expectation, message wire.Message)
 	return isLast, err
 }
 
+// recordColumns prepares the translation of the rows that description announces.
+func (r responseReader) recordColumns(current *expectation, description wire.Message) {
+	switch {
+	case current.statement != nil:
+		current.statement.columns = r.types.findTranslatedColumns(description, current.statement.catalogQuery)
+	case current.script != nil:
+		r.round.columns = r.types.findTranslatedColumns(description, current.script.catalogQueries[current.script.completedCount])
+	default:
+		r.round.columns = r.types.findTranslatedColumns(description, current.catalogQuery)
+	}
+}
+
+// getColumns returns those of the client's rows that answer current, or nil.
+func (r responseReader) getColumns(current *expectation) *resultColumns {
+	if current.statement != nil {
+		r.round.columns, current.statement = current.statement.columns.applyFormats(current.resultFormats), nil
+	}
+	return r.round.columns
+}
+
 func (r responseReader) handleCompletion(source origin, tag []byte) {
 	switch source {
 	case originGuard:
@@ -228,7 +250,7 @@ func (r responseReader) handleCompletion(source origin, tag []byte) {
 	case originReplayProbe:
 		r.round.isRepeatable = string(tag) == "SELECT 1\x00"
 	case originClient:
-		r.round.hasCompletedStatement = true
+		r.round.hasCompletedStatement, r.types.hasReloaded = true, false
 		switch string(tag) {
 		case "COMMIT\x00", "PREPARE TRANSACTION\x00":
 			r.round.hasCommitted, r.round.isReplayable = true, false

@@ -20,6 +20,8 @@ type script struct {
 	// results has the origin of each statement, and completedCount says how many have completed.
 	results        []origin
 	completedCount int
+	// catalogQueries has the client's catalog queries, by their index in results.
+	catalogQueries map[int]*catalogQuery
 }
 
 type scriptEdit struct {
@@ -47,7 +49,7 @@ func (tr *translator) sendAdmittedScript(sql string, statements []sqlscan.Statem
 	needsProbe := tr.transaction.isExplicit && !tr.transaction.isFailed && tr.guard.needsReplayProbe()
 	edited := &tr.script
 	*edited = script{original: sql, edits: edited.edits[:0], results: edited.results[:0]}
-	needsGuard, canReplay, readsTypes := tr.transaction.tenant != nil, !hasCopyIn(statements), false
+	needsGuard, canReplay := tr.transaction.tenant != nil, !hasCopyIn(statements)
 	if needsGuard && len(statements) == 1 && canReplay && tr.guard.trySendBoundGuard(&statements[0], sql) {
 		needsGuard = false
 	}
@@ -74,8 +76,10 @@ func (tr *translator) sendAdmittedScript(sql string, statements []sqlscan.Statem
 			needsGuard = needsGuard || tr.transaction.tenant != nil
 		}
 		tr.recordProgress(info, sql[info.Start:info.End])
+		if text, query := tr.translateCatalogQuery(info, sql[info.Start:info.End]); query != nil {
+			edited.addCatalogQuery(info, text, query)
+		}
 		edited.results = append(edited.results, originClient)
-		readsTypes = readsTypes || info.Flags.Has(sqlscan.FlagReadsTypes)
 		if info.Kind == sqlscan.KindSetTenant {
 			tr.transaction.guard.hasSettings = false
 			edited.edits = append(edited.edits, scriptEdit{info.Start, info.End, tenantPlaceholderSQL})
@@ -88,8 +92,7 @@ func (tr *translator) sendAdmittedScript(sql string, statements []sqlscan.Statem
 		edited.insertStatement(statements[len(statements)-1].End, "\n;"+tr.guard.formatInlineGuard(notificationGuardSQL, 0), originCommitGuard)
 	}
 	tr.backend.Output, tr.backend.Unnamed = edited.appendQuery(tr.backend.Output), nil
-	query := tr.expectResponse(wire.Query, originClient)
-	query.script, query.readsTypes = edited, readsTypes
+	tr.expectResponse(wire.Query, originClient).script = edited
 }
 
 // admitScript applies the script's changes of tenant, checks its statements, and attaches a backend.
@@ -183,6 +186,17 @@ func hasCopyIn(statements []sqlscan.Statement) bool {
 // insertStatement adds one statement of the router at offset, which must not be below that of an earlier edit.
 func (e *script) insertStatement(offset int, text string, source origin) {
 	e.edits, e.results = append(e.edits, scriptEdit{offset, offset, text}), append(e.results, source)
+}
+
+// addCatalogQuery records that the next result is that of query. text replaces the statement, and has its length.
+func (e *script) addCatalogQuery(info *sqlscan.Statement, text string, query *catalogQuery) {
+	if e.catalogQueries == nil {
+		e.catalogQueries = map[int]*catalogQuery{}
+	}
+	e.catalogQueries[len(e.results)] = query
+	if text != e.original[info.Start:info.End] {
+		e.original = e.original[:info.Start] + text + e.original[info.End:]
+	}
 }
 
 func (e *script) appendQuery(output []byte) []byte {

@@ -24,8 +24,13 @@ type statement struct {
 	settings *pool.Settings
 	// dependsOnSettings means that a constant of a shared statement can be a date, a time, an interval or money.
 	dependsOnSettings bool
-	// columns is nil unless a result column can embed the OID of a user-defined type.
-	columns *resultColumns
+	// catalogQuery is nil for any other statement.
+	catalogQuery *catalogQuery
+	// columns is nil unless a result column can contain the OID of a user-defined type. isDescribed means that a Describe has been sent.
+	columns     *resultColumns
+	isDescribed bool
+	// resultFormats are those of the last Bind to the unnamed portal.
+	resultFormats wire.Formats
 	// warmedFor is the warm-up that already knows the statement.
 	warmedFor *warmUp
 }
@@ -102,13 +107,13 @@ func (e *exchange) undoStatementChanges(length int) {
 
 func (tr *translator) newStatement(sql []byte, parameterTypes []uint32, isNamed bool) *statement {
 	text := tr.findStatementText(sql)
-	created := &statement{Statement: pool.Statement{SQL: text.sql, ParameterTypes: parameterTypes}, info: &text.info}
+	created := &statement{Statement: pool.Statement{SQL: text.sql, ParameterTypes: parameterTypes}, info: &text.info, catalogQuery: tr.findCatalogQuery(&text.info, text.sql), isDescribed: isNamed}
 	if isNamed {
 		switch {
 		case created.info.Flags.Has(sqlscan.FlagHasRelativeTime):
 			created.AssignName(tr.getPrivateScope() + time.Now().String())
-		case created.hasUserTypes() || tr.hasUnrecordedSettings():
-			// The OID of a user-defined type has a meaning only for this client, and uncommitted settings only on this backend.
+		case created.hasUserTypes() || created.hasTypeNumbers() || tr.hasUnrecordedSettings():
+			// The numbers of types are translated for this client, and uncommitted settings exist only on this backend.
 			created.AssignName(tr.getPrivateScope())
 		default:
 			created.settings = tr.settings.current
@@ -135,16 +140,19 @@ func (c *statement) hasUserTypes() bool {
 
 // sendParse prepares a client's statement on the backend. source says whether the client sees ParseComplete.
 func (tr *translator) sendParse(target *statement, source origin) *pool.Prepared {
-	parameterTypes := target.ParameterTypes
+	sql, parameterTypes := target.SQL, target.ParameterTypes
+	if target.hasTypeNumbers() {
+		sql = tr.translateConstants(sql)
+	}
 	if target.hasUserTypes() {
-		parameterTypes = tr.types.translateParameters(tr.group, parameterTypes)
+		parameterTypes = tr.types.translateParameters(parameterTypes)
 	}
 	if target.Name == "" {
-		tr.backend.Output, tr.backend.Unnamed = wire.AppendParse(tr.backend.Output, "", target.SQL, parameterTypes), &target.Statement
+		tr.backend.Output, tr.backend.Unnamed = wire.AppendParse(tr.backend.Output, "", sql, parameterTypes), &target.Statement
 		tr.expectResponse(wire.Parse, source).parsed = &target.Statement
 		return nil
 	}
-	prepared := tr.sendPrepare(&target.Statement, parameterTypes, source)
+	prepared := tr.sendPrepare(&target.Statement, sql, parameterTypes, source)
 	tr.backend.Output = wire.AppendTargeted(tr.backend.Output, wire.Describe, wire.TargetStatement, target.Name)
 	description := tr.expectResponse(wire.Describe, originRouter)
 	description.statement, description.prepared, description.parsed = target, prepared, &target.Statement

@@ -86,6 +86,7 @@ func (e *exchange) endTransaction() {
 	e.transaction = newTransaction(tenant)
 	e.transaction.timing = timing
 	e.portals.removeAll()
+	e.types.transactionCount++
 }
 
 // recordExecution updates the transaction for a statement that is about to run.

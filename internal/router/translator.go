@@ -21,6 +21,7 @@ type translator struct {
 
 // translateRequest makes one attempt to serve the request, and leaves the responses in the client's output.
 func (tr *translator) translateRequest() error {
+	tr.types.hasReloaded = false
 	for frames := tr.request.frames; len(frames) > 0 && !tr.round.retry.isScheduled(); {
 		var message wire.Message
 		message, frames = wire.CutMessage(frames)

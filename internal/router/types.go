@@ -2,105 +2,186 @@ package router
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
-	"strconv"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
-// maxKnownTypeCount bounds the OIDs that are remembered for one client.
+// maxKnownTypeCount bounds the OIDs that are remembered for one client and cell.
 const maxKnownTypeCount = 100000
 
-// typeTranslator keeps the OIDs of user-defined types stable for one client, although they
-// differ between cells. A type keeps the OID under which the client first saw it. A type that
-// is new to the client has the current cell's OID, so that the client can look it up in pg_type.
+var errTypesUnknown = errors.New("the router cannot read the user-defined types of the cell")
+
+// typeTranslator converts between the OIDs of the attached cell and the numbers that clients see on every cell.
 type typeTranslator struct {
-	// origins has, for each OID that the client knows, the cell whose catalog defines it.
-	origins map[uint32]*pool.Group
-	groups  []*pool.Group
+	attachment *attachment
+	shown      map[domain.CellName]*shownNumbers
+	// transactionCount counts the session's finished transactions.
+	transactionCount uint32
+	// hasReloaded means that the types have been read during the current statement.
+	hasReloaded bool
+	// lacksTypes means that a translation since the last takeError was impossible.
+	lacksTypes bool
+	// storedQueries are the catalog queries among the session's cursors and statements of SQL's PREPARE.
+	storedQueries map[sqlscan.StoredQueryName]*catalogQuery
 }
 
-func (t *typeTranslator) recordOID(group *pool.Group, oid uint32) {
-	if t.origins[oid] != nil || len(t.origins) == maxKnownTypeCount {
-		return
-	}
-	if t.origins == nil {
-		t.origins = map[uint32]*pool.Group{}
-	}
-	t.origins[oid] = group
-	if !slices.Contains(t.groups, group) {
-		t.groups = append(t.groups, group)
-		// The cell can be unreachable by the time that its names are needed.
-		go group.Types.Preload()
-	}
+// shownNumbers are those that a client has seen for the OIDs of one cell. A type keeps its number for that client when it is renamed or committed.
+type shownNumbers struct {
+	serverStart string
+	numbers     map[uint32]pool.TypeNumber
+	// oids omits the numbers that equal their OID.
+	oids map[pool.TypeNumber]shownOID
 }
 
-// hasOtherOrigin reports whether the client knows a type by the OID of another cell than that of group.
-func (t *typeTranslator) hasOtherOrigin(group *pool.Group) bool {
-	return len(t.groups) > 1 || len(t.groups) == 1 && t.groups[0] != group
+type shownOID struct {
+	oid uint32
+	// transactionCount is that of the translator when the client last saw the number.
+	transactionCount uint32
 }
 
-// recordRow treats every value of a catalog query's row that can be an OID as known to the client.
-func (t *typeTranslator) recordRow(group *pool.Group, row wire.Message) {
-	for value := range wire.IterateValues(row.GetBody()) {
-		oid, err := strconv.ParseUint(string(value[:min(len(value), 11)]), 10, 32)
-		if err != nil && len(value) == 4 {
-			oid, err = uint64(binary.BigEndian.Uint32(value)), nil
+// takeError returns an error if a message since the last call has kept an OID that needed translation.
+func (t *typeTranslator) takeError() error {
+	if !t.lacksTypes {
+		return nil
+	}
+	t.lacksTypes = false
+	return &backendError{cause: errTypesUnknown}
+}
+
+func (t *typeTranslator) getSnapshot() *pool.TypeSnapshot {
+	if snapshot := t.attachment.group.Types.GetSnapshot(); snapshot != nil {
+		return snapshot
+	}
+	return t.reloadSnapshot()
+}
+
+// reloadSnapshot reads the types at most once for a statement.
+func (t *typeTranslator) reloadSnapshot() *pool.TypeSnapshot {
+	catalog := &t.attachment.group.Types
+	if !t.hasReloaded {
+		t.hasReloaded = true
+		catalog.ReloadSnapshot()
+	}
+	if snapshot := catalog.GetSnapshot(); snapshot != nil {
+		return snapshot
+	}
+	t.lacksTypes = true
+	return &pool.TypeSnapshot{}
+}
+
+func (t *typeTranslator) getShownNumbers() *shownNumbers {
+	cell, serverStart := t.attachment.group.Address.Name, t.getSnapshot().ServerStart
+	shown := t.shown[cell]
+	if shown == nil || shown.serverStart != serverStart {
+		shown = &shownNumbers{serverStart: serverStart, numbers: map[uint32]pool.TypeNumber{}, oids: map[pool.TypeNumber]shownOID{}}
+		if t.shown == nil {
+			t.shown = map[domain.CellName]*shownNumbers{}
 		}
-		if err == nil && oid >= wire.FirstUserOID {
-			t.recordOID(group, uint32(oid))
-		}
+		t.shown[cell] = shown
 	}
+	return shown
 }
 
-// translateDescription rewrites the OIDs of a RowDescription or ParameterDescription from group.
-func (t *typeTranslator) translateDescription(group *pool.Group, description wire.Message) {
-	for _, field := range description.IterateTypes() {
-		t.translateField(group, field)
+// findType returns the zero value for a temporary or uncommitted type.
+func (t *typeTranslator) findType(oid uint32) pool.Type {
+	found, isKnown := t.getSnapshot().Types[oid]
+	if isKnown || t.getShownNumbers().numbers[oid] != 0 {
+		return found
 	}
+	return t.reloadSnapshot().Types[oid]
 }
 
-func (t *typeTranslator) translateForClient(group *pool.Group, oid uint32) uint32 {
-	for _, origin := range t.groups {
-		if known := t.convertOID(oid, group, origin); t.origins[known] == origin {
-			return known
-		}
+// translateForClient returns the number for oid, which need not be that of a type.
+func (t *typeTranslator) translateForClient(oid uint32) uint32 {
+	if oid < wire.FirstUserOID {
+		return oid
 	}
-	// The client knows this number as another type, so the new type gets its OID from that type's cell.
-	if origin := t.origins[oid]; origin != nil {
-		if unused := t.convertOID(oid, group, origin); unused != 0 && t.origins[unused] == nil {
-			oid, group = unused, origin
+	shown := t.getShownNumbers()
+	number, isShown := shown.numbers[oid]
+	if !isShown {
+		number = t.selectNumber(oid)
+		if len(shown.numbers) == maxKnownTypeCount {
+			return uint32(number)
 		}
+		// The type can have taken the name of another.
+		delete(shown.numbers, shown.oids[number].oid)
+		shown.numbers[oid] = number
 	}
-	t.recordOID(group, oid)
+	if uint32(number) != oid {
+		shown.oids[number] = shownOID{oid, t.transactionCount}
+	}
+	return uint32(number)
+}
+
+func (t *typeTranslator) selectNumber(oid uint32) pool.TypeNumber {
+	if number := t.findType(oid).Number; number != 0 {
+		return number
+	}
+	// The OID of another object can equal the number of a type.
+	number := pool.TypeNumber(oid)
+	for mask := uint32(1); t.getSnapshot().OIDs[number] != 0; mask++ {
+		number = pool.TypeNumber(oid ^ mask<<20)
+	}
+	return number
+}
+
+// translateCatalogValue is translateForClient for a value that a driver can cache, which must therefore reflect the latest migration.
+func (t *typeTranslator) translateCatalogValue(oid uint32) uint32 {
+	if oid >= wire.FirstUserOID && t.getShownNumbers().numbers[oid] == 0 {
+		t.reloadSnapshot()
+	}
+	return t.translateForClient(oid)
+}
+
+// translateForCell is the inverse of translateForClient. It returns any other value unchanged.
+func (t *typeTranslator) translateForCell(value uint32) uint32 {
+	number := pool.TypeNumber(value)
+	if !number.IsDerived() {
+		return value
+	}
+	shown, isShown := t.getShownNumbers().oids[number]
+	oid := t.getSnapshot().OIDs[number]
+	// A transaction's snapshot can precede the passing of a name to another type.
+	if isShown && (oid == 0 || shown.transactionCount == t.transactionCount) {
+		return shown.oid
+	}
+	if oid == 0 {
+		oid = t.reloadSnapshot().OIDs[number]
+	}
+	if oid == 0 {
+		return value
+	}
 	return oid
 }
 
-// translateParameters returns the OIDs that the client's parameter types have in group.
-func (t *typeTranslator) translateParameters(group *pool.Group, parameterTypes []uint32) []uint32 {
+// translateDescription rewrites the OIDs of a RowDescription or ParameterDescription.
+func (t *typeTranslator) translateDescription(description wire.Message) {
+	for _, field := range description.IterateTypes() {
+		t.translateField(field)
+	}
+}
+
+// translateField rewrites the OID at the start of data, and returns its original value.
+func (t *typeTranslator) translateField(data []byte) uint32 {
+	oid := binary.BigEndian.Uint32(data)
+	binary.BigEndian.PutUint32(data, t.translateForClient(oid))
+	return oid
+}
+
+// translateParameters returns the OIDs that the client's parameter types have on the cell.
+func (t *typeTranslator) translateParameters(parameterTypes []uint32) []uint32 {
 	translated := slices.Clone(parameterTypes)
-	for index, oid := range translated {
-		if oid < wire.FirstUserOID {
-			continue
-		}
-		t.recordOID(group, oid)
-		if origin := t.origins[oid]; origin != nil {
-			// The server infers the type for 0.
-			translated[index] = t.convertOID(oid, origin, group)
+	for index, number := range parameterTypes {
+		translated[index] = t.translateForCell(number)
+		if translated[index] == number && pool.TypeNumber(number).IsDerived() && t.getShownNumbers().numbers[number] == 0 {
+			// The cell has no type of that name. The server infers the type for 0.
+			translated[index] = 0
 		}
 	}
 	return translated
-}
-
-// convertOID returns the OID in target of the type with the same name, or 0.
-func (t *typeTranslator) convertOID(oid uint32, source, target *pool.Group) uint32 {
-	if source == target {
-		return oid
-	}
-	name := source.Types.FindType(oid).Name
-	if name == "" {
-		return 0
-	}
-	return target.Types.FindOID(name)
 }

@@ -31,7 +31,7 @@ const (
 var (
 	applicationObjectsSQL = "SET LOCAL search_path = pg_catalog; " + pg.ApplicationObjectsSQL
 	// digestSQL returns a value that changes with the application's code, and one that changes when open backends become
-	// obsolete: with the defaults of a new session, and with a new installation of the fence, whose types have new OIDs.
+	// obsolete: with the defaults of a new session, and with a new installation of the fence, whose types have new OIDs. The third is pg.TypeDigestSQL.
 	digestSQL = "SET LOCAL search_path = pg_catalog; " + pg.FormatCodeDigestSQL("setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))")
 	// codeSQL returns the name, language, text and immutability of all code that can create or name session state. Printing
 	// an expression locks its table, so only those that call a relevant function are printed.
@@ -210,8 +210,9 @@ func (c *StateCatalog) readCatalog() error {
 	if c.recordDefaults(defaultsDigest) {
 		c.group.replaceBackends()
 	}
+	typesErr := c.group.Types.updateSnapshot(digests[0][2])
 	if codeDigest == c.code.Load().digest {
-		return nil
+		return typesErr
 	}
 	rows, err := c.group.QueryPrimary(codeSQL)
 	if err != nil {
@@ -219,7 +220,7 @@ func (c *StateCatalog) readCatalog() error {
 		return err
 	}
 	c.code.Store(summarizeCode(codeDigest, rows))
-	return nil
+	return typesErr
 }
 
 func (c *StateCatalog) getChecks() *handOverChecks {

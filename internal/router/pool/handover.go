@@ -117,7 +117,7 @@ func (b *Backend) AppendHandOver(settings *Settings) error {
 
 func (b *Backend) appendStep(statement *Statement, arguments []byte) {
 	if b.FindPrepared(statement.Name) == nil {
-		b.AppendPrepare(statement, nil)
+		b.AppendPrepare(statement, statement.SQL, nil)
 		b.handOver.parsed = append(b.handOver.parsed, statement)
 	}
 	b.Output = wire.AppendExecute(wire.AppendBind(b.Output, "", statement.Name, arguments), "")

@@ -76,10 +76,10 @@ func (b *Backend) FindPrepared(name string) *Prepared {
 	return prepared
 }
 
-// AppendPrepare queues Close and Parse for a named statement, and records the instance.
-func (b *Backend) AppendPrepare(statement *Statement, parameterTypes []uint32) *Prepared {
+// AppendPrepare queues Close and Parse for a named statement, and records the instance. sql and parameterTypes have the OIDs of this cell.
+func (b *Backend) AppendPrepare(statement *Statement, sql string, parameterTypes []uint32) *Prepared {
 	b.Output = wire.AppendTargeted(b.Output, wire.Close, wire.TargetStatement, statement.Name)
-	b.Output = wire.AppendParse(b.Output, statement.Name, statement.SQL, parameterTypes)
+	b.Output = wire.AppendParse(b.Output, statement.Name, sql, parameterTypes)
 	b.useCount++
 	prepared := &Prepared{Source: statement, lastUse: b.useCount, size: len(statement.SQL)}
 	b.ForgetPrepared(statement.Name)
@@ -125,7 +125,7 @@ func (b *Backend) prepareNow(statement *Statement) error {
 	if b.FindPrepared(statement.Name) != nil {
 		return nil
 	}
-	prepared := b.AppendPrepare(statement, statement.ParameterTypes)
+	prepared := b.AppendPrepare(statement, statement.SQL, statement.ParameterTypes)
 	b.Output = wire.AppendTargeted(b.Output, wire.Describe, wire.TargetStatement, statement.Name)
 	b.Output = wire.AppendMessage(b.Output, wire.Sync)
 	_, err := b.readUntilReady(prepared)

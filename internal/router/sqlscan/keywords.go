@@ -125,8 +125,6 @@ func (s *Statement) scanSessionEffect(name []byte, previous token, tokens *lexer
 		s.Flags |= FlagNotifies
 	case "pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all":
 		s.Flags |= FlagMayUnpin
-	case "pg_type", "regtype", "to_regtype":
-		s.Flags |= FlagReadsTypes
 	case "pg_settings":
 		if previous.isAnyWord("update", "only") || previous.isSymbol('.') {
 			s.Flags |= FlagChangesSettings
@@ -152,6 +150,10 @@ func (s *Statement) scanSessionEffect(name []byte, previous token, tokens *lexer
 		s.scanSetConfig(*tokens)
 	case "current_setting":
 		s.scanCurrentSetting(*tokens)
+	default:
+		if usesObjectOIDs(name) {
+			s.Flags |= FlagReadsTypes
+		}
 	}
 }
 

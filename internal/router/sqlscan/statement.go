@@ -73,7 +73,7 @@ const (
 	FlagDeallocatesAll
 	// FlagNeedsPrimary marks a query that writes, locks or uses a sequence.
 	FlagNeedsPrimary
-	// FlagReadsTypes marks a query that can return type OIDs as values.
+	// FlagReadsTypes marks a query that can return or take type OIDs as values.
 	FlagReadsTypes
 	// FlagMayReadRelation marks a statement with a FROM clause or a function call.
 	FlagMayReadRelation

@@ -61,6 +61,9 @@ const (
 // FirstUserOID is the lowest OID that can differ between two servers with the same schema.
 const FirstUserOID = 16384
 
+// attributeSize is the size of a RowDescription's entry after its name, and typeOffset the position of the type in that part.
+const typeOffset, attributeSize = 6, 18
+
 // Message is one complete frame: type, length and body.
 type Message []byte
 
@@ -124,7 +127,6 @@ func CutValue(data []byte) (value, rest []byte, ok bool) {
 // IterateTypes yields the column name, and the four bytes of the type OID, of each
 // entry of a RowDescription or ParameterDescription. The OID can be changed in the message.
 func (m Message) IterateTypes() iter.Seq2[[]byte, []byte] {
-	const typeOffset, attributeSize = 6, 18
 	return func(yield func(name, typeOID []byte) bool) {
 		rest := m[min(len(m), headerSize+2):]
 		for m.GetType() == ParameterDescription && len(rest) >= 4 {
@@ -133,9 +135,38 @@ func (m Message) IterateTypes() iter.Seq2[[]byte, []byte] {
 			}
 			rest = rest[4:]
 		}
-		for m.GetType() == RowDescription {
+		for name, attributes := range m.iterateAttributes() {
+			if !yield(name, attributes[typeOffset:typeOffset+4]) {
+				return
+			}
+		}
+	}
+}
+
+// Field is an entry of a RowDescription. TableOID is 0 for a computed column.
+type Field struct {
+	Name              []byte
+	TableOID, TypeOID uint32
+	IsBinary          bool
+}
+
+// IterateFields yields the entries of a RowDescription.
+func (m Message) IterateFields() iter.Seq[Field] {
+	return func(yield func(Field) bool) {
+		for name, attributes := range m.iterateAttributes() {
+			if !yield(Field{name, binary.BigEndian.Uint32(attributes), binary.BigEndian.Uint32(attributes[typeOffset:]), attributes[attributeSize-1] == 1}) {
+				return
+			}
+		}
+	}
+}
+
+// iterateAttributes yields the name and the remaining bytes of each entry of a RowDescription, and nothing for another message.
+func (m Message) iterateAttributes() iter.Seq2[[]byte, []byte] {
+	return func(yield func(name, attributes []byte) bool) {
+		for rest := m[min(len(m), headerSize+2):]; m.GetType() == RowDescription; {
 			name, attributes, ok := CutString(rest)
-			if !ok || len(attributes) < attributeSize || !yield(name, attributes[typeOffset:typeOffset+4]) {
+			if !ok || len(attributes) < attributeSize || !yield(name, attributes[:attributeSize]) {
 				return
 			}
 			rest = attributes[attributeSize:]

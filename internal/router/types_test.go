@@ -1,0 +1,112 @@
+package router_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/local/pgtest"
+)
+
+func (f *fixture) describeType(conn *pgx.Conn, name string) uint32 {
+	f.t.Helper()
+	description, err := conn.PgConn().Prepare(f.ctx, "", "SELECT $1::"+name, nil)
+	require.NoError(f.t, err)
+	return description.ParamOIDs[0]
+}
+
+func TestCatalogQueriesAgreeWithDescriptionsOfAnotherCellAndRouter(t *testing.T) {
+	f := newFixture(t)
+	number := f.describeType(f.connectClient("app@1"), "mood")
+	f.startRouter()
+	for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeCacheStatement, pgx.QueryExecModeDescribeExec, pgx.QueryExecModeExec, pgx.QueryExecModeSimpleProtocol} {
+		conn := f.connectClient("app@3")
+		for _, sql := range []string{
+			"SELECT oid FROM pg_type WHERE oid = $1",
+			"SELECT typelem FROM pg_type WHERE typelem = $1::int8 UNION SELECT 0 WHERE false",
+			"SELECT t.oid::int AS id FROM pg_catalog.pg_type t WHERE t.oid::regtype = $1::oid",
+			"SELECT CAST(enumtypid AS bigint) FROM pg_enum WHERE enumtypid = $1::int4",
+			"SELECT to_regtype(format_type($1, NULL))::oid::int8",
+			fmt.Sprintf("SELECT atttypid FROM pg_attribute WHERE atttypid = $1 AND atttypid IN (%d) AND atttypid = ANY ('{23,%[1]d}')", number),
+		} {
+			var actual uint32
+			require.NoError(t, conn.QueryRow(f.ctx, sql, mode, number).Scan(&actual), "%v: %s", mode, sql)
+			require.Equal(t, number, actual, "%v: %s", mode, sql)
+		}
+	}
+	conn := f.connectClient("app@3")
+	var numbers []uint32
+	require.NoError(t, conn.QueryRow(f.ctx, "SELECT array_agg(oid ORDER BY oid) FROM pg_type WHERE oid = ANY ($1)", []uint32{23, number}).Scan(&numbers))
+	require.Equal(t, []uint32{23, number}, numbers)
+	for _, sql := range []string{
+		"PREPARE lookup AS SELECT oid FROM pg_type WHERE oid = $1; EXECUTE lookup('%d')",
+		"DECLARE lookup CURSOR FOR SELECT oid::text FROM pg_type WHERE oid = %d; FETCH ALL FROM lookup",
+	} {
+		require.Equal(t, fmt.Sprint(number), f.queryText(conn, fmt.Sprintf(sql, number)))
+	}
+}
+
+func TestValuesThatEqualTheOIDOfATypeAreUnchanged(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connectClient("app@1")
+	number, oid := fmt.Sprint(f.describeType(conn, "mood")), f.queryText(f.admins[0], "SELECT 'mood'::regtype::oid")
+	f.executeSQL(conn, "CREATE TEMP TABLE upload AS SELECT "+oid+"::oid AS content", "SELECT pg_advisory_lock("+oid+")")
+	for _, sql := range []string{
+		"SELECT " + oid + "::oid", "SELECT " + oid + "::int8 AS size, oid::int8 AS id FROM pg_type", "SELECT content FROM upload, pg_type",
+		"SELECT objid FROM pg_locks JOIN pg_database ON database = oid WHERE locktype = 'advisory' AND pid = pg_backend_pid() AND classid = 0",
+	} {
+		require.Equal(t, oid, f.queryText(conn, sql), sql)
+	}
+	f.executeSQL(conn, "PREPARE assign AS UPDATE item SET n = $1 WHERE org_id = '1' AND EXISTS (SELECT FROM pg_type)", "EXECUTE assign("+number+")")
+	require.Equal(t, number, f.queryText(conn, counterSQL+" AND n = "+number))
+}
+
+func TestClientKeepsTheNumberOfACommittedOrRenamedType(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connectClient("app@1")
+	f.executeSQL(conn, "BEGIN", "CREATE TYPE colour AS ENUM ()")
+	uncommitted := f.queryText(conn, "SELECT 'colour'::regtype::oid")
+	f.executeSQL(conn, "COMMIT")
+	require.Equal(t, uncommitted, fmt.Sprint(f.describeType(conn, "colour")))
+
+	f.executeSQL(conn, "BEGIN ISOLATION LEVEL REPEATABLE READ")
+	number := f.queryText(conn, "SELECT 'mood'::regtype::oid")
+	pgtest.Exec(t, f.cells[0].AppDSN, "ALTER TYPE mood RENAME TO old_mood; CREATE TYPE mood AS ENUM ('new')")
+	require.Equal(t, number, f.queryText(f.connectClient("app@1"), "SELECT 'mood'::regtype::oid"))
+	labelSQL := "SELECT min(enumlabel::text) FROM pg_enum WHERE enumtypid = " + number
+	require.Equal(t, "busy", f.queryText(conn, labelSQL))
+	require.Equal(t, number, f.queryText(conn, "SELECT enumtypid FROM pg_enum WHERE enumlabel = 'busy'"))
+	f.executeSQL(conn, "COMMIT")
+	require.Equal(t, "new", f.queryText(conn, labelSQL))
+}
+
+func TestBinaryRowsOfAnUndescribedPortalHaveTypeNumbers(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connectClient("app@1")
+	number := binary.BigEndian.AppendUint32(nil, f.describeType(conn, "mood"))
+	frontend := conn.PgConn().Frontend()
+	for _, portal := range []string{"", "named"} {
+		frontend.Send(&pgproto3.Parse{Query: "SELECT ARRAY['calm'::mood]"})
+		frontend.Send(&pgproto3.Bind{DestinationPortal: portal, ResultFormatCodes: []int16{1}})
+		frontend.Send(&pgproto3.Execute{Portal: portal})
+	}
+	frontend.Send(&pgproto3.Sync{})
+	require.NoError(t, frontend.Flush())
+	var messageTypes []byte
+	for !bytes.HasSuffix(messageTypes, []byte("Z")) {
+		message, err := conn.PgConn().ReceiveMessage(f.ctx)
+		require.NoError(t, err)
+		if row, isRow := message.(*pgproto3.DataRow); isRow {
+			require.Equal(t, number, row.Values[0][8:12])
+		}
+		encoded, err := message.Encode(nil)
+		require.NoError(t, err)
+		messageTypes = append(messageTypes, encoded[0])
+	}
+	require.Equal(t, "12DC12DCZ", string(messageTypes))
+}
