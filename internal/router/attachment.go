@@ -24,6 +24,8 @@ type attacher struct {
 	cell domain.CellName
 	// warmUp is nil unless the tenant was moving when the last backend was attached.
 	warmUp *warmUp
+	// hasForeignSetting means that a transaction has failed in admitSettingReads, so the next needs a new server process.
+	hasForeignSetting bool
 }
 
 // attachBackend gives the session a backend, if it has none, and queues the transaction's
@@ -39,10 +41,8 @@ func (a *attacher) attachBackend(info *sqlscan.Statement) error {
 	if a.transaction.isFailed && (len(a.transaction.prelude) == 0 || a.transaction.isBeginFailed) {
 		return a.requireUsableTransaction()
 	}
-	for a.backend == nil {
-		if err := a.tryAttach(info); err != nil {
-			return err
-		}
+	if err := a.waitForBackend(info); err != nil {
+		return err
 	}
 	a.round.hasAttached = true
 	if a.route != nil {
@@ -72,18 +72,50 @@ func (a *attacher) attachBackend(info *sqlscan.Statement) error {
 	return a.waitForStandby()
 }
 
+func (a *attacher) waitForBackend(info *sqlscan.Statement) error {
+	a.wait.attachStart = time.Now()
+	if a.isProbableWrite(info) {
+		a.wait.writingTenant = a.transaction.tenant
+	}
+	defer a.wait.finishAttach()
+	a.wait.needsNewBackend, a.hasForeignSetting = a.wait.needsNewBackend || a.hasForeignSetting, false
+	for a.backend == nil {
+		if err := a.tryAttach(info); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isProbableWrite is false for a login, a READ ONLY transaction, and an autocommit query that neither shows a write nor is a plain call of a function.
+func (a *attacher) isProbableWrite(info *sqlscan.Statement) bool {
+	if t := &a.transaction; t.isExplicit || info == nil {
+		return !t.isReadOnly && len(a.request.frames) > 0
+	}
+	isCall := info.Flags.Has(sqlscan.FlagMayReadRelation) && !info.Flags.Has(sqlscan.FlagConditional)
+	return info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagNeedsPrimary) || isCall
+}
+
+// closeAtDeadline closes backend when the remaining wait ends, if isEnabled. The result cancels that, and returns false if it is too late.
+func (e *exchange) closeAtDeadline(backend *pool.Backend, isEnabled bool) (stop func() bool) {
+	if !isEnabled {
+		return func() bool { return true }
+	}
+	// maxBackoff lets a working server answer, and fits into the time that is reserved for the error.
+	return time.AfterFunc(max(0, e.wait.getRemainingWait())+maxBackoff, func() { _ = backend.Close() }).Stop
+}
+
 // confirmNewOwner sends the guard alone to a cell that a waiting request has followed its tenant to, within the request's
 // remaining wait. Had the statement been sent too, a cell that hangs before its activation would leave the outcome unknown.
 func (a *attacher) confirmNewOwner() error {
 	if !a.wait.isCutover || a.route == nil || a.group.Address.Name == a.wait.firstCell || a.standby != nil || !a.round.isReplayable || a.transaction.isStarted {
 		return nil
 	}
-	backend := a.backend
-	timeout := time.AfterFunc(a.wait.getRemainingWait(), func() { _ = backend.Close() })
+	stopTimeout := a.closeAtDeadline(a.backend, true)
 	readGuard{a.exchange}.sendGuard(guardForm{}, true)
 	a.sendSync()
 	err := a.receiveResponses()
-	if !timeout.Stop() && ignoreInterruption(err) == nil {
+	if !stopTimeout() && ignoreInterruption(err) == nil {
 		a.discardBackend()
 		return &backendError{cause: os.ErrDeadlineExceeded}
 	}
@@ -117,7 +149,12 @@ func (a *attacher) tryAttach(info *sqlscan.Statement) error {
 			return a.retryUnavailable(group, nil, route, err)
 		}
 	}
-	group.Catalog.Refresh()
+	if !group.Catalog.RefreshWithin(a.wait.getRemainingWait()) {
+		if failure := a.wait.checkDeadline(); failure != nil {
+			return a.failStatement(failure)
+		}
+		group.Catalog.Refresh()
+	}
 	if a.wait.needsNewBackend {
 		if err := a.attachOwnBackend(server, route); err != nil || a.backend != nil {
 			return err
@@ -130,6 +167,8 @@ func (a *attacher) tryAttach(info *sqlscan.Statement) error {
 	if backend == nil {
 		return a.attachOwnBackend(server, route)
 	}
+	stopTimeout := a.closeAtDeadline(backend, a.wait.isCutover && backend.NeedsHandOver())
+	defer stopTimeout()
 	if backend.IsStandby && standby == nil {
 		err = errors.New("its server is a standby")
 	} else {
@@ -150,6 +189,10 @@ func (a *attacher) tryAttach(info *sqlscan.Statement) error {
 	}
 	a.isSynchronized = true
 	switch err := a.startHandOver(backend, standby != nil); {
+	case err == nil && !stopTimeout():
+		a.pending = a.pending[:0]
+		backend.Discard()
+		return a.retryUnavailable(group, standby, route, os.ErrDeadlineExceeded)
 	case err == nil:
 		a.backend, a.group, a.route, a.standby = backend, group, route, standby
 		return nil
@@ -231,7 +274,7 @@ func (a *attacher) selectGroup() (*pool.Group, *routes.Route, error) {
 		return a.router.pools.GetGroup(a.router.selectCatalogCell(cells), a.user), nil, nil
 	}
 	if t.tenant.IsRemoved() {
-		tenant, failure := a.router.findTenant(string(t.tenant.Key))
+		tenant, failure := a.findTenant(string(t.tenant.Key))
 		if failure != nil {
 			return nil, nil, a.failStatement(failure)
 		}
@@ -302,33 +345,36 @@ func (a *attacher) acquireBackend(server, standby *pool.Server, route *routes.Ro
 func (a *attacher) waitInQueue(waiter *pool.Waiter, route *routes.Route, isStandby bool) func() error {
 	queuedRequests.Inc()
 	defer queuedRequests.Dec()
-	if !a.wait.hasWaited() {
-		// The tenant's backends may be waiting in the fence, so this time counts towards the buffer timeout.
-		defer func(start time.Time) { a.wait.inherited += time.Since(start) }(time.Now())
-	}
-	timeout := a.router.config.QueueTimeout
+	timeout, start := a.router.config.QueueTimeout, time.Now()
 	if isStandby {
 		timeout = standbyQueueTimeout
-	} else if a.wait.hasWaited() {
-		timeout = min(timeout, a.wait.getRemainingWait())
 	}
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
 	var changed chan struct{}
 	if route != nil {
 		changed = route.Changed
 	}
 	for {
+		delay := a.wait.getRemainingWait()
+		if delay <= 0 {
+			// A cutover can begin, or the controllers be lost, at any later time.
+			delay = maxBackoff
+		}
 		select {
 		case <-waiter.Done:
 			return nil
 		case <-a.cancel.requests:
 			return func() error { return a.failStatement(newCancelError()) }
-		case <-timer.C:
-			if isStandby {
+		case <-time.After(min(delay, timeout-time.Since(start))):
+			failure := a.wait.checkDeadline()
+			switch {
+			case failure == nil && time.Since(start) < timeout:
+				continue
+			case isStandby:
 				return func() error { return a.scheduleRetry(retry{reason: retryOnPrimary}) }
+			case failure == nil:
+				failure = a.wait.newQueueTimeoutError(timeout)
 			}
-			return func() error { return a.failStatement(a.wait.newQueueTimeoutError(timeout)) }
+			return func() error { return a.failStatement(failure) }
 		case <-changed:
 			current := a.transaction.tenant.GetRoute()
 			changed = current.Changed

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -90,6 +91,8 @@ func (a *fakeAuthority) WatchRoutes(ctx context.Context, _ *cellshiftv1.WatchRou
 		case <-ctx.Done():
 			return nil
 		case <-changed:
+		case <-time.After(200 * time.Millisecond):
+			// A controller sends heartbeats too.
 		}
 	}
 }

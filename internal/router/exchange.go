@@ -103,6 +103,8 @@ type round struct {
 	// hasSentBoundGuard means that isReplayable must not change before that guard's result has been read.
 	hasSentBoundGuard bool
 	hasPassedGuard    bool
+	// fenceWaitStart is zero unless the attempt was sent then without a limit on its wait for a freeze.
+	fenceWaitStart time.Time
 	// hasAttached means that the backend was idle after the request arrived, so its transaction has begun since.
 	hasAttached bool
 	// checkedEpoch is the minimum epoch that the last guard was given.

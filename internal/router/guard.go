@@ -3,6 +3,7 @@ package router
 import (
 	"encoding/binary"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
@@ -135,7 +136,10 @@ func (g readGuard) trySendBoundGuard(info *sqlscan.Statement, sql string) bool {
 	}
 	// A write that a view or policy hides in a query waits for a freeze in the cell, as on a direct connection.
 	form.assignsMaxWait = form.kind == pool.AdmissionExporting &&
-		(!g.request.hasOneStatement || info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagNeedsPrimary) || strings.Contains(sql, "("))
+		(g.wait.hasWaited() || !g.request.hasOneStatement || info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagNeedsPrimary) || strings.Contains(sql, "("))
+	if form.kind == pool.AdmissionExporting && !form.assignsMaxWait {
+		g.round.fenceWaitStart = time.Now()
+	}
 	values := make([][]byte, 0, 2)
 	if form.assignsTenant {
 		values, t.guard.sessionTenant, t.guard.assignsSessionTenant = append(values, []byte(key)), key, true

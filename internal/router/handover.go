@@ -59,7 +59,9 @@ func (a *attacher) checkRefusedBackends() error {
 		return a.failStatement(newCancelError())
 	case time.Since(a.wait.firstRefusal) > a.router.config.QueueTimeout:
 		return a.failStatement(newError(pgerrcode.TooManyConnections, "%d pooled connections could not be reset; the statement was not run", count))
-	default:
-		return nil
 	}
+	if failure := a.wait.checkDeadline(); failure != nil {
+		return a.failStatement(failure)
+	}
+	return nil
 }

@@ -38,6 +38,8 @@ type memoryBudget struct {
 // memoryAccount is a session's part of the budget.
 type memoryAccount struct {
 	budget *memoryBudget
+	// wait is the session's.
+	wait *waitState
 	// shutdown ends a wait for memory.
 	shutdown context.Context
 	// reservedSize has been acquired from both budget.total and share. It is zero between requests.
@@ -92,6 +94,7 @@ func (m *memoryAccount) reserveMemory(tenant *routes.Tenant, size int) error {
 	if m.tryReserveMemory(tenant, size) {
 		return nil
 	}
+	defer m.wait.recordWait(time.Now())
 	m.releaseMemory()
 	m.selectShare(tenant)
 	ctx, cancel := context.WithTimeout(m.shutdown, m.budget.timeout)

@@ -148,7 +148,7 @@ func (s *session) replayTransaction() error {
 		s.undoStatementChanges(0)
 	}
 	s.portals.removeAll()
-	s.transaction, s.client.Output, s.wait.inherited = h.start, s.client.Output[:0], time.Since(h.requestStart)
+	s.transaction, s.client.Output, s.wait.inherited = h.start, s.client.Output[:0], max(s.wait.inherited, time.Since(h.requestStart))
 	isEqual, err := s.repeatHistory()
 	s.request, s.history = current, nil
 	if err != nil {

@@ -60,6 +60,9 @@ func (s *session) runWithRetries(attempt func() error) error {
 		if !s.round.retry.isScheduled() {
 			return nil
 		}
+		if start := s.round.fenceWaitStart; !start.IsZero() {
+			s.wait.recordWait(start)
+		}
 		s.state.abandonBackend()
 		s.undoStatementChanges(0)
 		s.transaction, s.client.Output = saved, s.client.Output[:0]

@@ -28,7 +28,7 @@ func newSession(shutdown context.Context, r *Router, conn net.Conn) *session {
 		cancel: cancelState{requests: make(chan struct{}, 1)}, memory: memoryAccount{budget: r.memory, shutdown: shutdown},
 	}}
 	shared := &s.exchange
-	s.types.attachment = &s.attachment
+	s.types.attachment, s.memory.wait = &s.attachment, &s.wait
 	s.state = stateKeeper{exchange: shared}
 	s.attacher = attacher{exchange: shared, state: &s.state}
 	s.tenants = tenantSelector{exchange: shared, state: &s.state, attacher: &s.attacher}

@@ -73,7 +73,7 @@ func (s *session) startSession(parameters map[string]string) error {
 	s.settings.setCurrent(s.settings.startup)
 	if options.tenantKey != "" {
 		var failure *pgconn.PgError
-		s.tenants.startupTenant, failure = s.router.findTenant(options.tenantKey)
+		s.tenants.startupTenant, failure = s.findTenant(options.tenantKey)
 		if failure != nil {
 			return makeFatal(failure)
 		}

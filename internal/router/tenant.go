@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -142,7 +143,7 @@ func (s *tenantSelector) changeTenant(change tenantChange) error {
 	t := &s.transaction
 	tenant, failure := change.tenant, change.failure
 	if failure == nil && change.key != "" {
-		tenant, failure = s.router.findTenant(change.key)
+		tenant, failure = s.findTenant(change.key)
 	}
 	if failure != nil || tenant != t.tenant {
 		if err := s.requireUsableTransaction(); err != nil {
@@ -184,8 +185,9 @@ func (s *tenantSelector) checkTenantChange(tenant *routes.Tenant, isLate bool) *
 	}
 }
 
-func (r *Router) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
-	tenant, err := r.routes.FindTenant(r.ctx, domain.TenantKey(key))
+func (e *exchange) findTenant(key string) (*routes.Tenant, *pgconn.PgError) {
+	defer e.wait.recordWait(time.Now())
+	tenant, err := e.router.routes.FindTenant(e.router.ctx, domain.TenantKey(key))
 	switch {
 	case errors.Is(err, routes.ErrUnknownTenant):
 		return nil, addHint(newError(pgerrcode.InvalidCatalogName, "tenant %q is not registered", key),

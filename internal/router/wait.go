@@ -30,7 +30,11 @@ type waitState struct {
 
 	// start is the time of the first retry, or zero.
 	start time.Time
-	// inherited is how long the request has been queued, for a backend or behind pipelined requests that waited.
+	// attachStart is zero unless the session is getting a backend.
+	attachStart time.Time
+	// writingTenant is nil unless that backend is for a probable write of this tenant.
+	writingTenant *routes.Tenant
+	// inherited is how long the request has waited before start: for memory, a route or a backend, in the fence, or behind pipelined requests.
 	inherited  time.Duration
 	retryCount int
 	lastRetry  retry
@@ -65,10 +69,23 @@ func (w *waitState) recordRefusedBackend() {
 func (w *waitState) hasFailed() bool { return w.failure != nil }
 
 func (w *waitState) getElapsed() time.Duration {
-	if !w.hasWaited() {
-		return w.inherited
+	if start := cmp.Or(w.start, w.attachStart); !start.IsZero() {
+		return w.inherited + time.Since(start)
 	}
-	return w.inherited + time.Since(w.start)
+	return w.inherited
+}
+
+// recordWait counts the time since start towards the buffer timeout. After the first retry, all time counts anyway.
+func (w *waitState) recordWait(start time.Time) {
+	if !w.hasWaited() && w.attachStart.IsZero() {
+		w.inherited += time.Since(start)
+	}
+}
+
+func (w *waitState) finishAttach() {
+	start := w.attachStart
+	w.attachStart = time.Time{}
+	w.recordWait(start)
 }
 
 // getRemainingWait leaves a hundredth of the timeout for delivering the error.
@@ -115,7 +132,10 @@ func (w *waitState) waitBeforeRetry(failed retry) {
 		w.router.failedCatalogCell.Store(&failed.cell)
 	}
 	w.retryCount++
-	w.lastRetry = failed
+	// An attempt that the deadline has ended says nothing about the cause of the wait.
+	if w.retryCount == 1 || failed.reason != retryUnavailable || w.getRemainingWait() > 0 {
+		w.lastRetry = failed
+	}
 	w.isCutover = w.isCutover || failed.reason != retryUnavailable
 	bufferedRequests.Inc()
 	defer bufferedRequests.Dec()
@@ -197,6 +217,23 @@ func (w *waitState) newBufferTimeoutError() *pgconn.PgError {
 	}
 	failure := newError(pgerrcode.SerializationFailure, "the tenant's cutover did not finish in %v; the statement was not applied", timeout)
 	return addHint(failure, "Retry the transaction.")
+}
+
+// checkDeadline returns an error if the request has used up the buffer timeout, and a retry or a cutover is among the possible causes.
+// Without the controllers, a router cannot rule out a cutover.
+func (w *waitState) checkDeadline() *pgconn.PgError {
+	switch {
+	case w.getRemainingWait() > 0:
+		return nil
+	case w.hasWaited():
+		return w.newBufferTimeoutError()
+	case w.writingTenant != nil && (w.writingTenant.GetRoute().IsNearCutover() || !w.router.routes.IsCurrent()):
+		bufferTimeouts.Inc()
+		return addHint(newError(pgerrcode.SerializationFailure, "no pooled connection became available in %v, and a cutover can be the cause; the statement was not run",
+			w.router.config.BufferTimeout), "Retry the transaction.")
+	default:
+		return nil
+	}
 }
 
 func (w *waitState) newQueueTimeoutError(timeout time.Duration) *pgconn.PgError {

@@ -132,10 +132,13 @@ func (c *StateCatalog) Invalidate() {
 }
 
 // Refresh keeps the catalog current while it is in use. It blocks only after a time without calls.
-func (c *StateCatalog) Refresh() {
+func (c *StateCatalog) Refresh() { c.RefreshWithin(connectTimeout) }
+
+// RefreshWithin returns false if Refresh would have blocked for longer than timeout.
+func (c *StateCatalog) RefreshWithin(timeout time.Duration) bool {
 	readAt := c.readAt.Load()
 	if readAt != nil && c.isCurrent(time.Since(*readAt)) || c.group.primary.Load() == nil {
-		return
+		return true
 	}
 	c.mutex.Lock()
 	if c.refreshDone == nil {
@@ -150,9 +153,11 @@ func (c *StateCatalog) Refresh() {
 	if readAt == nil || time.Since(*readAt) > catalogMaxAge && !c.isConfirmed() {
 		select {
 		case <-done:
-		case <-time.After(time.Until(deadline)):
+		case <-time.After(min(timeout, time.Until(deadline))):
+			return time.Until(deadline) <= 0
 		}
 	}
+	return true
 }
 
 // codeVersion is the coordinator's result of pg.ReadCodeVersion. It saves each router a query per second and role.

@@ -14,6 +14,9 @@ import (
 // quorum, a mover or a controller unseals the source at about this time.
 const holdTimeout = 1500 * time.Millisecond
 
+// cutoverBacklogDuration is how long after an attempt a queue of the tenant's requests is attributed to it.
+const cutoverBacklogDuration = 30 * time.Second
+
 // Route is an immutable state of a tenant's route.
 type Route struct {
 	// Cell is the presumed owner: the authority's answer, or a cell whose guard has since accepted the tenant.
@@ -30,6 +33,8 @@ type Route struct {
 	minimumEpoch domain.Epoch
 	isBuffering  bool
 	holdDeadline time.Time
+	// attemptEnd is when the router last saw a cutover attempt end or Cell change, or zero.
+	attemptEnd time.Time
 	// longHoldID identifies the latest hold of long transactions, which ends at longHoldDeadline.
 	longHoldID       string
 	longHoldDeadline time.Time
@@ -54,6 +59,11 @@ func (r *Route) GetMinimumEpoch(cell domain.CellName) domain.Epoch {
 
 // IsBuffering reports whether a cutover attempt has been prepared and has not ended.
 func (r *Route) IsBuffering() bool { return r.isBuffering }
+
+// IsNearCutover reports whether a cutover attempt is announced, is running, or has recently ended.
+func (r *Route) IsNearCutover() bool {
+	return r.isBuffering || r.GetLongHoldDuration() > 0 || time.Since(r.attemptEnd) < cutoverBacklogDuration
+}
 
 // GetHoldDuration returns how much longer new read-write transactions should wait
 // for an undecided cutover attempt. It is zero or negative if there is none.
@@ -157,6 +167,11 @@ func (t *Tenant) applyRoute(update *cellshiftv1.Route) {
 
 func (t *Tenant) replaceRoute(route *Route) {
 	route.Changed = make(chan struct{})
+	if previous := t.route.Load(); previous != nil && (previous.isBuffering || previous.Cell != route.Cell) {
+		route.attemptEnd = time.Now()
+	} else if previous != nil {
+		route.attemptEnd = previous.attemptEnd
+	}
 	if previous := t.route.Swap(route); previous != nil {
 		close(previous.Changed)
 	}

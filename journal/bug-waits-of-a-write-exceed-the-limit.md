@@ -1,0 +1,25 @@
+# The waits of one write added up to more than 5 s
+
+**Found by** a review of the measurements at 2,000 writes/s, whose longest write took 10.9 s, and by a tester whose cut-off router returned 40001 after 8 s with `max_connections` 120.
+
+**Cause.** The 5 s began at a request's first retry, and only some waits looked at them.
+
+| Wait | Before | Now |
+|---|---|---|
+| For a pooled connection or a successful hand-over, before any retry | Up to 30 s each | Ends with the 5 s |
+| For the first read of a cell's catalog | 3 s, not counted | Ends with them |
+| For a hand-over's round trips after a refusal | 5 s each | Ends with them, and closes the backend |
+| In the fence, of a write that a view hides | 5 s, and then 5 s in the router | Counts; later attempts wait in the router |
+| For a route (3 s), a login check (2 s) or memory | Not counted | Counts |
+| Holds, backoff, a replay, other waits for a freeze | Counted | Unchanged |
+
+A write that has not been held or refused gets this limit from the announcement of an attempt until 30 s after its end, and on a router without controllers, which cannot know of an attempt.
+Limiting every request was rejected: `--queue-timeout` exists so that an overload without a move delays requests and fails none.
+
+**Cost.** Such a write now fails with 40001 where it could have succeeded after up to 30 s.
+
+**Not bounded.** A statement's own run time on a saturated or hung cell: only a cancellation could end it, which the router cannot tell from that of a long statement. Of the measured stalls above 1 s, 43 of 46 coincided with autovacuum.
+The rollback on a hung server, the check of a client's last backend, the replacement of a server process, the wait for memory (30 s), and a cell's waits for global rows or an absent parent (5 s each) keep their own timeouts.
+The measurement was not repeated. Its failed requests are recorded only as 40001, except for one timeout of the client.
+
+**Tests.** `TestWaitForAPooledConnectionEndsAtTheBufferTimeout`, `TestWaitInTheFenceCountsTowardsTheBufferTimeout`. The other rows have no test.
