@@ -15,6 +15,10 @@ and so learns which ones the previous client has assigned. If the new client has
 
 **Cost,** not measured, and only with such names: a round trip for each hand-over, and a login when a backend passes to a client that is not known to have assigned them. That includes a new client's first hand-over.
 
-**Not fixed.** A name that no code of the cell reads is unknown before the router's first statement that reads it, so a client that already holds its backend then can see `''`. So can one that passes the name as a parameter.
+**The first read.** A name that no code of the cell reads is unknown before the router's first statement that reads it, so a client that already held its backend saw `''`. Each backend now records the names that statements assign in their text.
+A read of one that only other clients have assigned is repeated on a new process. If its transaction has returned results, it fails with 40001, and the retry gets a new process.
 
-**Tests.** `documented/unassigned-setting-depends-on-other-client`, `TestUnassignedSettingIsNullAfterAHandOver`, `TestClientsThatAssignASettingShareABackend`; open: `documented/first-read-of-unassigned-setting-depends-on-other-client`.
+**Not fixed.** That 40001: the transaction's snapshot and locks cannot pass to another process, and rewriting the call to `NULLIF` would hide a `''` that a function has assigned.
+A first read still sees `''` if a function or a parameter named the assignment, or if the session is pinned. So does any read whose name is a parameter.
+
+**Tests.** `documented/unassigned-setting-depends-on-other-client`, `TestUnassignedSettingIsNullAfterAHandOver`, `TestFirstReadOfAnUnassignedSettingOnAnInheritedBackend`, `TestClientsThatAssignASettingShareABackend`; open: `documented/first-read-of-unassigned-setting-depends-on-other-client`.

@@ -51,6 +51,9 @@ func (tr *translator) admitCalls(info *sqlscan.Statement, sql string, arguments 
 			return err
 		}
 	}
+	if err := tr.attacher.admitSettingReads(info, sql); err != nil {
+		return err
+	}
 	if info.Kind.AccessesData() {
 		tr.backend.RecordDataAccess()
 	}

@@ -3,6 +3,7 @@ package router_test
 import (
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local/pgtest"
@@ -17,6 +18,23 @@ func TestUnassignedSettingIsNullAfterAHandOver(t *testing.T) {
 		f.executeSQL(writer, "SELECT assign('"+name+"')")
 		require.Equal(t, "t", f.queryText(reader, sql), name)
 		require.Equal(t, "9MB", f.queryText(reader, "SHOW work_mem"))
+	}
+}
+
+func TestFirstReadOfAnUnassignedSettingOnAnInheritedBackend(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	reader, writer := f.connectClient("app@1"), f.connectClient("app@2")
+	for name, firstSQL := range map[string]string{"shop.actor": "SELECT 1", "shop.locale": "BEGIN; SELECT 1"} {
+		f.executeSQL(writer, "BEGIN", "SET LOCAL "+name+" = 'value'", "COMMIT")
+		f.executeSQL(reader, firstSQL)
+		readSQL := "SELECT 1 / (current_setting('" + name + "', true) IS NULL)::int"
+		// The read succeeds if the router has replaced its first backend meanwhile.
+		if err := f.trySQL(reader, readSQL); err != nil {
+			require.Contains(t, firstSQL, "BEGIN", err)
+			f.requireCode(pgerrcode.SerializationFailure, err)
+			f.executeSQL(reader, "ROLLBACK", firstSQL, readSQL)
+		}
+		f.executeSQL(reader, "COMMIT")
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 type definedSettings struct {
 	// names are known to exist. absentNames did not at the last query.
 	names, absentNames []string
+	// assignedNames are those that the texts of the clients' statements have assigned.
+	assignedNames SettingNames
 	// clientNames is Client.definedNames of the last client that has held the backend, or nil.
 	clientNames *SettingNames
 }
@@ -44,10 +46,26 @@ func (b *Backend) HasForeignSetting(settings *Settings, statementNames *SettingN
 	if err := b.readDefinedSettings(statementNames); err != nil {
 		return false, err
 	}
-	return slices.ContainsFunc(b.defined.names, func(name string) bool {
-		_, isAssigned := settings.Values[name]
-		return !isAssigned && !b.lease.client.getDefinedNames().hasName(name) && !b.pool.loginNames.hasName(name)
-	}), nil
+	return slices.ContainsFunc(b.defined.names, func(name string) bool { return b.isUnassigned(name, b.lease.client, settings) }), nil
+}
+
+// isUnassigned reports whether a direct connection of client, which has settings, would read name as NULL, as far as the router knows.
+func (b *Backend) isUnassigned(name string, client *Client, settings *Settings) bool {
+	_, isAssigned := settings.Values[name]
+	return !isAssigned && !client.getDefinedNames().hasName(name) && !b.pool.loginNames.hasName(name)
+}
+
+// RecordAssignedSettings records that statements of client can have assigned the custom settings with names on the backend.
+func (b *Backend) RecordAssignedSettings(client *Client, names []string) {
+	if len(names) > 0 {
+		b.defined.assignedNames.AddNames(names)
+		client.getDefinedNames().AddNames(names)
+	}
+}
+
+// IsAssignedByOthers reports whether name has been passed to RecordAssignedSettings, but is unassigned for client, which has settings.
+func (b *Backend) IsAssignedByOthers(name string, client *Client, settings *Settings) bool {
+	return b.defined.assignedNames.hasName(name) && b.isUnassigned(name, client, settings)
 }
 
 // readDefinedSettings also tells the backend's last client which names it has assigned.

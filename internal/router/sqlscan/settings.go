@@ -137,6 +137,23 @@ func (s *Statement) scanCurrentSetting(arguments lexer) {
 	}
 }
 
+// ListAssignedSettings returns the custom settings that one statement assigns by a constant name, also for its transaction only.
+func ListAssignedSettings(sql string, hasBackslashEscapes bool) (names []string) {
+	tokens := lexer{sql: sql, hasBackslashEscapes: hasBackslashEscapes}
+	if tokens.acceptWord("set") {
+		tokens.acceptModifier("local", "session")
+		return AppendSettingNames(nil, tokens.readDottedName())
+	}
+	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
+		if current.isWord("set_config") && tokens.readToken().isSymbol('(') {
+			if name := readOperand(&tokens); !name.IsComputed {
+				names = AppendSettingNames(names, name.Text)
+			}
+		}
+	}
+	return names
+}
+
 // ListNullableSettings returns the application's custom settings that code reads with missing_ok, and so can find to be NULL.
 // It omits a read in NULLIF or COALESCE with an empty string, whose result is the same for both values.
 func ListNullableSettings(code string, hasBackslashEscapes bool) (names []string) {
