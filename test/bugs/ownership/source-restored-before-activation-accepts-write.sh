@@ -25,6 +25,7 @@ sleep 5
 expect_equal "guarded read on the restored cell (cell-2 has n = 7)" "" \
   "$(run_on_source "BEGIN; SELECT cellshift.check_owner('1'); SELECT 'n = ' || n FROM proj WHERE id = 1; COMMIT" 2>/dev/null | xargs)"
 expect_equal "write on the restored cell" refused "$(run_on_source "INSERT INTO proj(id, org) VALUES (50, 1)" 2>/dev/null && echo accepted || echo refused)"
+expect_equal "write through the router" refused "$(run_on_router "INSERT INTO proj(id, org) VALUES (52, 1)" 2>/dev/null && echo accepted || echo refused)"
 kill -CONT "$proxy_pid"
 wait_until 60 run_on_target "SELECT cellshift.check_owner('1')"
 wait_until 60 run_on_router "SELECT FROM proj"
