@@ -219,10 +219,9 @@ func (model *boundaryModel) getTenancyFile(wrongRules map[*boundaryTable]string,
 			rule = wrongRule
 		}
 		file += fmt.Sprintf("  %s: %s\n", table.name, rule)
-		if table.kind == kindColumn {
+		// Only such a table can get a row without an owner from injectFault.
+		if table.kind == kindColumn && table.style != linkUndeclared && table.linked.hasTenantRows() {
 			references += fmt.Sprintf("  - {from: %s, column: org, to: none}\n", table.name)
-		} else if table.parent != nil {
-			references += fmt.Sprintf("  - {from: %s, column: parent_id, to: none}\n", table.name)
 		}
 		if table.style == linkDeclared || table.style == linkUndeclared && isComplete {
 			references += fmt.Sprintf("  - {from: %s, column: link_id, to: %s}\n", table.name, table.linked.name)
