@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
 )
 
@@ -41,6 +42,10 @@ func parseStartupParameters(parameters map[string]string) (startupOptions, error
 		return startupOptions{}, newFatalError(pgerrcode.InvalidParameterValue, "the database name has tenant %q, but %s is %q", suffix, sqlscan.TenantSetting, options.tenantKey)
 	case hasSuffix:
 		options.tenantKey = suffix
+	}
+	if options.cell == "" && settings[fence.MigrationSetting] != "" {
+		return startupOptions{}, newFatalError(pgerrcode.InvalidParameterValue, "this command of `cellshift migrate` has connected to a router, "+
+			"which would send every run to the same cell: connect with PGHOST, PGPORT and PGDATABASE, or with DATABASE_URL")
 	}
 	for _, name := range []string{"user", "database", "options", "replication", sqlscan.TenantSetting} {
 		delete(settings, name)

@@ -49,7 +49,8 @@ func (environment Environment) ListVariables(cell *cellshiftv1.CellAddress, id f
 		return strings.TrimSpace(options + " -c " + fence.MigrationSetting + "=" + string(id))
 	}
 	variables := slices.Concat(environment.variables, []string{
-		"CELLSHIFT_CELL=" + cell.GetName(), "PGHOST=" + host, "PGPORT=" + port, "PGDATABASE=" + cell.GetDatabase(), "PGOPTIONS=" + addOption(environment.options),
+		"CELLSHIFT_CELL=" + cell.GetName(), "CELLSHIFT_MIGRATION=" + string(id),
+		"PGHOST=" + host, "PGPORT=" + port, "PGDATABASE=" + cell.GetDatabase(), "PGOPTIONS=" + addOption(environment.options),
 	})
 	if environment.databaseURL == nil {
 		return variables
@@ -59,11 +60,12 @@ func (environment Environment) ListVariables(cell *cellshiftv1.CellAddress, id f
 	for _, name := range []string{"host", "hostaddr", "port", "dbname", "service"} {
 		query.Del(name)
 	}
-	options := environment.options
 	if query.Has("options") {
-		options = query.Get("options")
+		query.Set("options", addOption(query.Get("options")))
+	} else if !strings.HasPrefix(databaseURL.Scheme, "postgresql+") {
+		// That is a URL of SQLAlchemy, whose drivers either read PGOPTIONS or reject the parameter.
+		query.Set("options", addOption(environment.options))
 	}
-	query.Set("options", addOption(options))
 	databaseURL.RawQuery = strings.ReplaceAll(query.Encode(), "+", "%20") // libpq does not decode a plus sign.
 	return append(variables, "DATABASE_URL="+databaseURL.String())
 }

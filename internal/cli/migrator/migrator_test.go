@@ -17,7 +17,7 @@ func TestVariablesNameOnlyTheCell(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, []string{
-		"PGUSER=app", "CELLSHIFT_CELL=cell-1", "PGHOST=::1", "PGPORT=5433", "PGDATABASE=my app", "PGOPTIONS=-c lock_timeout=1s -c cellshift.migration=id",
+		"PGUSER=app", "CELLSHIFT_CELL=cell-1", "CELLSHIFT_MIGRATION=id", "PGHOST=::1", "PGPORT=5433", "PGDATABASE=my app", "PGOPTIONS=-c lock_timeout=1s -c cellshift.migration=id",
 		"DATABASE_URL=postgres://app:p%40ss@[::1]:5433/my%20app?options=-c%20lock_timeout%3D1s%20-c%20cellshift.migration%3Did&sslmode=require",
 	}, environment.ListVariables(&cellshiftv1.CellAddress{Name: "cell-1", Hosts: []string{"[::1]:5433"}, Database: "my app"}, "id"))
 }
