@@ -194,3 +194,8 @@ A crash on a full disk is safe, but the harness reports every panic. Neither etc
 
 `TestCopyThatIsRestoredFromAnOldDiskLosesNoWrite` failed once: a neighbour chose the newest `immutable` row, which reverse replication had copied, and the purge deleted it before the foreign key's check.
 A purge now keeps such rows, as it always kept the former owner's own. An abort still deletes its unreferenced copies, so that the target is as before, and has the same window of one statement.
+
+## Without the operator
+
+The harness terminates every transaction of a suspended router after 5 s. Without that, one of two clusters stalled in preflight, behind that router's transaction on the target:
+a move waits an hour for a transaction that may be a neighbour's, and prints the remedy. So the harness still follows that remedy. `suspended-router-blocks-cutover.sh` tests that the mover cancels the tenant's own writers.

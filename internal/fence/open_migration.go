@@ -32,6 +32,14 @@ func SetMigration(ctx context.Context, conn *pgx.Conn, id MigrationID) error {
 	return nil
 }
 
+// EndMigration is SetMigration with an empty ID, unless a later run has replaced id.
+func EndMigration(ctx context.Context, conn *pgx.Conn, id MigrationID) error {
+	if err := executeSQL(ctx, conn, "SET LOCAL lock_timeout = '100ms'; DELETE FROM cellshift.open_migration WHERE id = "+pg.QuoteLiteral(id)); err != nil {
+		return fmt.Errorf("wait for the transactions of an ended migration, and delete its ID: %w", err)
+	}
+	return nil
+}
+
 // ReadMigration returns the ID of the run that has not ended on the cell, or an empty one. conn must not be in a transaction.
 func ReadMigration(ctx context.Context, conn *pgx.Conn) (id MigrationID, err error) {
 	err = conn.QueryRow(ctx, "SELECT coalesce(max(id), '') FROM cellshift.open_migration").Scan(&id)

@@ -90,6 +90,16 @@ func ListStatuses(ctx context.Context, querier pg.Querier, states ...State) ([]S
 	return statuses, nil
 }
 
+// ListUnregisteredKeys returns those of keys for which the cell has no record.
+func ListUnregisteredKeys(ctx context.Context, querier pg.Querier, keys []domain.TenantKey) ([]domain.TenantKey, error) {
+	rows, _ := querier.Query(ctx, `SELECT unnest($1::text[]) COLLATE "C" EXCEPT SELECT tenant FROM cellshift.ownership`, keys)
+	unregistered, err := pgx.CollectRows(rows, pgx.RowTo[domain.TenantKey])
+	if err != nil {
+		return nil, fmt.Errorf("list the keys without a fence row: %w", err)
+	}
+	return unregistered, nil
+}
+
 // Register inserts Tenant, State, Epoch and Owner of the statuses that the cell lacks. It never
 // changes an existing row. Each State must be StateActive or StateForeign.
 func Register(ctx context.Context, conn *pgx.Conn, statuses []Status) error {

@@ -149,15 +149,15 @@ func (t Tenant) getRestartableCopyAudit() (*cellshiftv1.CopyAudit, error) {
 // copy, or the authority has learned of it from its cell. A tenant has one audit at a time, so it does nothing while the latest one's copy exists.
 func (t Tenant) addInterruptedCopyAudit() {
 	t.AddMissingCopyAudit()
-	if t.getLatestCopyAudit() != nil {
-		return
-	}
 	for _, cell := range slices.Backward(t.RetainedCells) {
-		if t.findCopyAudit(cell) == nil && !slices.Contains(t.PartialCells, cell) {
-			t.addCopyAudit(cell)
-			t.findCopyAudit(cell).State = auditInterrupted
-			return
-		}
+		t.addInterruptedCopyAuditOf(cell)
+	}
+}
+
+func (t Tenant) addInterruptedCopyAuditOf(cell string) {
+	if t.getLatestCopyAudit() == nil && t.findCopyAudit(cell) == nil && slices.Contains(t.RetainedCells, cell) && !slices.Contains(t.PartialCells, cell) {
+		t.addCopyAudit(cell)
+		t.findCopyAudit(cell).State = auditInterrupted
 	}
 }
 
@@ -294,6 +294,7 @@ func (t Tenant) IsReverseJobDue(now time.Time) bool {
 
 // resumeCopyAuditOfTarget lets a move onto a copy that was never audited preserve the rows that it repairs.
 func (t Tenant) resumeCopyAuditOfTarget() {
+	t.addInterruptedCopyAuditOf(t.Job.GetTarget())
 	if audit := t.findCopyAudit(t.Job.GetTarget()); audit.GetState() == auditInterrupted && audit == t.getLatestCopyAudit() {
 		audit.HasLogGap = true
 		t.restartCopyAudit(audit)

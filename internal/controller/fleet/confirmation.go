@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/cellrole"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 )
 
@@ -39,6 +40,9 @@ func (f *Fleet) confirmServer(ctx context.Context, s session) error {
 	if err := fence.Register(ctx, s.Conn, lostArrivals); err != nil {
 		return err
 	}
+	if err := f.fenceUnregisteredDepartures(ctx, s); err != nil {
+		return err
+	}
 	if err := f.demoteFormerHome(ctx, s); err != nil {
 		return err
 	}
@@ -55,4 +59,31 @@ func (f *Fleet) confirmServer(ctx context.Context, s session) error {
 func canLackSeal(name string, row fence.Status, tenant authority.Tenant) bool {
 	attempt := tenant.GetCutover().GetAttempt()
 	return tenant.GetJob().GetSource() == name && row.TimelineConfirmed && attempt > max(tenant.GetAbortedAttempt(), int64(row.Attempt))
+}
+
+// fenceUnregisteredDepartures gives a row to each tenant that has left the cell, and whose registration a restore has removed.
+func (f *Fleet) fenceUnregisteredDepartures(ctx context.Context, s session) error {
+	var departed []domain.TenantKey
+	for _, tenant := range f.tenants.listTenants(f.tenants.moved) {
+		if tenant.GetCell() != s.name && slices.Contains(tenant.GetFormerCells(), s.name) {
+			departed = append(departed, tenant.Key)
+		}
+	}
+	keys, err := fence.ListUnregisteredKeys(ctx, s, departed)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	schema, err := f.getSchema(ctx, s)
+	if err != nil {
+		return err
+	}
+	// One with a root row is an old copy, which a foreign fence row would turn into another customer.
+	roots, err := fence.ListUnexpectedRoots(ctx, s, schema)
+	if err != nil {
+		return err
+	}
+	if _, err := f.sealUnregisteredCopies(ctx, s, roots); err != nil {
+		return err
+	}
+	return f.insertFenceRows(ctx, s, keys)
 }

@@ -60,19 +60,39 @@ func (f *Fleet) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cell
 		if err := fence.SetMigration(ctx, s.Conn, id); err != nil {
 			return err
 		}
-		return fence.ReportMigratedCopies(ctx, s.Conn, func(key domain.TenantKey) error {
-			_, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
-				tenant.OutdateCopyAudit(s.name)
-				return nil
-			})
-			return err
-		})
+		return f.outdateMigratedCopies(ctx, s)
 	})
 	names := slices.Sorted(maps.Keys(primaries))
 	if index := slices.Index(names, f.getGlobalHome()); index > 0 {
 		names = slices.Concat(names[index:index+1], names[:index], names[index+1:])
 	}
 	return sliceutil.Map(names, func(name string) *cellshiftv1.CellAddress { return primaries[name] }), err
+}
+
+func (f *Fleet) outdateMigratedCopies(ctx context.Context, s session) error {
+	return fence.ReportMigratedCopies(ctx, s.Conn, func(key domain.TenantKey) error {
+		_, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+			tenant.OutdateCopyAudit(s.name)
+			return nil
+		})
+		return err
+	})
+}
+
+// closeEndedMigration ends a migration on a cell that was unreachable at its end, or has been restored to a time before it.
+// The cell is read first, because a run is recorded in the authority before any cell has its ID.
+func (f *Fleet) closeEndedMigration(ctx context.Context, s session) error {
+	id, err := fence.ReadMigration(ctx, s.Conn)
+	if err != nil || id == "" {
+		return err
+	}
+	if current, err := f.store.Migration.Read(ctx); err != nil || current.Value.GetId() != "" {
+		return err
+	}
+	if err := fence.EndMigration(ctx, s.Conn, id); err != nil {
+		return err
+	}
+	return f.outdateMigratedCopies(ctx, s)
 }
 
 // adoptOpenMigration pauses the moves if the cell records a migration that has not ended. A lost authority can have begun it.

@@ -164,7 +164,7 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 }
 
 func (m *monitor) runSlowLoop(ctx context.Context, s session) {
-	var maintenance, sampling, shares, reserves, predicates, role, replicationRole, hosts schedule
+	var maintenance, migration, sampling, shares, reserves, predicates, role, replicationRole, hosts schedule
 	var activity activityMeter
 	releasedKeys := fence.ReleasedKeyPruner{Conn: s.Conn}
 	// A promoted standby can lack fence rows, so each session registers every tenant again.
@@ -204,6 +204,12 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 				registeredCount = len(claims)
 			}
 			maintenance.postponeStep(start, maintenanceInterval)
+		}
+		if migration.isDue() && m.fleet.store.IsAvailable() {
+			m.runStep(ctx, "migration", reconcileTimeout, func(ctx context.Context) error {
+				defer migration.postponeStep(time.Now(), maintenanceInterval)
+				return m.fleet.closeEndedMigration(ctx, s)
+			})
 		}
 		if !shares.isDue() && reserves.isDue() {
 			m.runStep(ctx, "sequence reserves", reconcileTimeout, func(ctx context.Context) error {

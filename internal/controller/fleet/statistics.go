@@ -116,8 +116,8 @@ func sampleTable(ctx context.Context, s session, table *tenancy.Table, recentTra
 	}
 	fraction := min(1, samplePages/pageCount)
 	rows, _ := s.Query(ctx, pg.FormatSQL(`
-		SELECT sampled_row.tenant, count(*)::float8, (count(*) FILTER (WHERE row_age <= $2::bigint))::float8,
-			(count(*) FILTER (WHERE row_age <= $2::bigint AND (state = 'importing' OR epoch > 1 AND row_age > age(ownership.xmin))))::float8, sum(row_size)::float8
+		SELECT sampled_row.tenant, count(*)::float8, (count(*) FILTER (WHERE row_age BETWEEN 0 AND $2::bigint))::float8,
+			(count(*) FILTER (WHERE row_age BETWEEN 0 AND $2::bigint AND (state = 'importing' OR epoch > 1 AND age(ownership.xmin) BETWEEN 0 AND row_age - 1)))::float8, sum(row_size)::float8
 		FROM (SELECT coalesce(@owner@, ''), age(sampled.xmin), @row_size@ FROM @table@ sampled TABLESAMPLE SYSTEM ($1)) AS sampled_row(tenant, row_age, row_size)
 		LEFT JOIN cellshift.ownership ON ownership.tenant = sampled_row.tenant COLLATE "C" GROUP BY 1`, pg.Operands{
 		"owner": table.GetOwnerExpression("sampled"), "row_size": getRowSizeExpression(table), "table": table.GetRelation(),
