@@ -8,6 +8,10 @@
 
 **Fix.** A move fails, and lists the keys. The operator chooses another target, or deletes the creator's records.
 
-**Still open for a revert.** Neither row can change, the unique index admits only one, and the application holds the key, so the row cannot arrive. Refusing instead is the bug of `sharing/unused-immutable-row-prevents-revert.sh`, whose history is the same up to the revert. A revert has no other target, so it keeps skipping the row.
+**A revert** fails in the same way. Neither row can change, the unique index admits only one, and the application holds the key, so the row cannot arrive. Two histories are equal up to the revert, and only the operator can know whether the tenant uses the row afterwards.
 
-**Test.** `documented/immutable-row-with-unique-value-of-target-stays-behind.sh`; `sharing/revert-leaves-immutable-row-behind.sh` is expected to fail.
+**Wrong guess.** That a revert must skip the row, because it has no other target. It need not happen at all: the tenant stays on a cell that has the row, as it does if it references that row.
+
+**Cost.** Such a row ends reverse replication, and the revert needs the printed remedy first.
+
+**Test.** `documented/immutable-row-with-unique-value-of-target-stays-behind.sh`, `sharing/revert-leaves-immutable-row-behind.sh`, and for the remedy `sharing/unused-immutable-row-prevents-revert.sh`.

@@ -9,7 +9,6 @@ import (
 )
 
 func (run *run) prepareApplier(ctx context.Context) error {
-	run.applier.IsRevert = run.specification.GetIsReverse() || run.specification.GetIsRevert()
 	if err := run.applier.Prepare(ctx); err != nil {
 		return err
 	}

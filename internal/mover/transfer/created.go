@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -55,8 +54,7 @@ func (applier *Applier) CopyCreatedRows(ctx context.Context, table *Table, creat
 	return nil
 }
 
-// insertCreatedRows fails if the target has a row's unique value under another key, since neither row can be changed. A revert has no other
-// target, so it leaves such a row on the source. If the tenant references it, SettleReferences reports the collision.
+// insertCreatedRows fails if the target has a row's unique value under another key, since neither row can be changed.
 func (applier *Applier) insertCreatedRows(ctx context.Context, table *Table, keys []changelog.Key) error {
 	const maxListedKeys = 100
 	colliding, err := applier.insertRowsWithoutCollision(ctx, table, keys)
@@ -64,10 +62,6 @@ func (applier *Applier) insertCreatedRows(ctx context.Context, table *Table, key
 		return err
 	}
 	listed := sliceutil.Map(colliding[:min(len(colliding), maxListedKeys)], changelog.Key.GetValues)
-	if applier.IsRevert {
-		slog.Warn("immutable rows that the tenant has created are not copied, because the target has their unique values", "tenant", applier.Lease.Tenant, "table", table.GetName(), "keys", listed)
-		return nil
-	}
 	return fmt.Errorf("%w: collision: the target has the unique values of %d rows under other keys, such as %v; choose another target, or, if the tenant does not need those rows, delete their keys from cellshift.row_creator on the source",
 		ErrUnmovable, len(colliding), listed)
 }

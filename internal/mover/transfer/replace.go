@@ -36,8 +36,6 @@ type Applier struct {
 	Catalog        *Catalog
 	Lease          fence.Lease
 	Source, Target *pg.Pool
-	// IsRevert is true for reverse replication and for a revert.
-	IsRevert bool
 	// Standbys, if not nil, serves the reads of CopyRanges whenever it can.
 	Standbys StandbySource
 	// MaxTransfers, if not zero, lowers the number of a replacement's concurrent transactions.

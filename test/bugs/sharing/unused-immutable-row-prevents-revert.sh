@@ -1,6 +1,6 @@
 #!/bin/bash
 # After its move, tenant 1 uploads a blob and deletes its file again. Tenant 2 has uploaded the same content on the old cell, under another ID.
-# Expected: the revert succeeds, since tenant 1 references no blob and neither immutable row can be changed. CONTROL=1 uploads other content.
+# Expected: the revert names the row, which cannot arrive, and succeeds after its printed remedy. CONTROL=1 uploads other content.
 . "$(dirname "$0")/../lib.sh"
 start_cluster
 create_fixture
@@ -13,6 +13,11 @@ run_cutover
 digest=abc
 if [ "${CONTROL:-0}" = 1 ]; then digest=def; fi
 run_on_router "INSERT INTO blob VALUES (1, '$digest'); INSERT INTO file VALUES (1, 1, 1); DELETE FROM file WHERE id = 1" || exit
-cellshift move revert 1 --timeout 60s >/dev/null 2>"$work_directory/error"
-expect_equal "error of the revert" "" "$(grep -m1 '^Error' "$work_directory/error")"
+try_revert() { cellshift move revert 1 --timeout 60s >/dev/null 2>"$work_directory/error"; grep -m1 '^Error' "$work_directory/error"; }
+if [ "${CONTROL:-0}" != 1 ]; then
+  expect_match "error of the first revert" 'such as \[\[1\]\].*delete their keys from cellshift.row_creator on the source' "$(try_revert)"
+  run_sql "$CELL_2_DSN" "DELETE FROM cellshift.row_creator WHERE key = '{1}'" || exit
+fi
+expect_equal "error of the revert" "" "$(try_revert)"
+expect_equal "ownership of cell-1" t "$(run_on_source "SELECT cellshift.is_owned('1')")"
 finish_case
