@@ -9,10 +9,18 @@
 - Rejected: terminating the holders of `export_reader` at the seal ends every long read of every exporting tenant. A guard before each statement misses a function's new snapshots.
 - Tests: `documented/global-row-read-goes-back` and `global-row-read-in-function-goes-back`.
 
+## Procedures
+
+`CALL` and `DO` outside a transaction block can have committed when they end, so a refusal would be wrong.
+
+- Fix: the router then checks the ownership. If the tenant has left, it withholds the response until the next owner's global tables are current. A mark in the router instead would not reach the client's next router.
+- Cost: one round trip after each procedure on a cell with global tables. If that owner is not current within 5 s, the session ends with 08007, also if the procedure has read no global row.
+- Test: `documented/global-row-read-in-procedure-goes-back`.
+
 ## Still open
 
-- `CALL` and `DO` outside a transaction block can have committed when they end, so a refusal would be wrong. `documented/global-row-read-in-procedure-goes-back` is marked as expected to fail.
+- A procedure's notices, and results that a client gets before its `Sync`, are not withheld.
 - A direct connection has only the guards that its client sends.
 - A request's first statement is not checked if it calls no function, because that would fail every long export that joins a global table. Its snapshot is too new only if the server stalls between the guard and it for the rest of the cutover.
 
-Left to try for the first and the last: withholding the end of the response until the new owner is current.
+Left to try for the last: the same wait. It needs a round trip after every request.

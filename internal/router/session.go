@@ -101,6 +101,9 @@ func (s *session) finishRound() error {
 	if s.round.isComplete {
 		if s.backend != nil {
 			s.state.reserveCancellableBackend()
+			if err := s.waitForProcedureReads(); err != nil {
+				return err
+			}
 			stateErr = s.state.finishBackendRound()
 		}
 		status := s.transaction.getStatus()

@@ -33,6 +33,8 @@ type Group struct {
 
 	// queryMutex limits QueryPrimary to one connection.
 	queryMutex sync.Mutex
+
+	globalTablesWait globalTablesWait
 }
 
 // Server is one host of a cell.

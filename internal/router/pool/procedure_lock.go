@@ -13,6 +13,9 @@ const ReleaseProcedureLockSQL = `SELECT pg_catalog.count(pg_catalog.pg_advisory_
 // RecordProcedureLock precedes a statement that can take the lock.
 func (b *Backend) RecordProcedureLock() { b.mayHaveProcedureLock = true }
 
+// MayHaveProcedureLock is true from RecordProcedureLock until ReleaseProcedureLock.
+func (b *Backend) MayHaveProcedureLock() bool { return b.mayHaveProcedureLock }
+
 // ReleaseProcedureLock ends a mover's wait for an idle backend.
 func (b *Backend) ReleaseProcedureLock() error {
 	if !b.mayHaveProcedureLock {
