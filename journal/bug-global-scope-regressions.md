@@ -17,6 +17,7 @@ The home also lost what a trigger had read from a local table under a computed n
 The same on a replica has [its own fix](bug-global-trigger-write-from-foreign-rows.md).
 
 Also open: each deletion with such a trigger repeats the copy's verification (`returning-trigger-of-global-deletion-repeats-verification`, marked as expected to fail).
+Skipping despite `RETURNING` was tried: that script passed, but a trigger that puts the returned ID into a nullable column left a row without an owner on the target.
 Undoing its writes afterwards would need their old rows, and those of their cascades. The home cannot repeat a client's transaction, so a trigger that finds its own row with a query can fail there while a copy is exempt.
 
 Also open: `SET CONSTRAINTS name IMMEDIATE` leaves the deferred scope triggers pending, so a later `ALTER TABLE` of the deleting transaction fails (`migrations/deferred-scope-trigger-fails-alter-table`, marked as expected to fail).

@@ -13,6 +13,13 @@
 | Copy it, for an immutable row | A purge leaves a tenant's immutable rows without a reference or a creator, so each later move would copy those of all departed tenants, and nothing may delete them. Keys from before `cell add` can also name another row on the target. |
 | Fetch it at the first reference | A read by its key comes first, and fires no trigger. |
 
-None of these was built.
+**The attempt.** The first and the third were built together, and undone: the scan recorded the moving tenant as the creator of each unreferenced row without one. The script then passed, and two variants of it failed.
+
+| Variant | Result |
+|---|---|
+| Tenant 2, which stays, references the rows | Its reference to the plain row got 40001. The immutable one worked. |
+| The target has another immutable row with that key | The move failed for a row that no tenant used. |
+
+The immutable half alone would also leave other tenants' contents on every target for good, because nothing may delete them.
 
 **Test.** `documented/shared-row-without-creator-stays-behind.sh` is expected to fail.
