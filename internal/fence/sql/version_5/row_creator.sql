@@ -17,7 +17,8 @@ DO $$ BEGIN
         ALTER TABLE cellshift.row_creator REPLICA IDENTITY FULL;
         ALTER TABLE cellshift.pending_creator REPLICA IDENTITY FULL;
         -- created: the tenant has created the row, which is requested unless another tenant uses it.
+        -- reused: another tenant has given a row one of the tenant's keys.
         ALTER TABLE cellshift.assignment_request DROP CONSTRAINT IF EXISTS assignment_request_stage_check,
-            ADD CONSTRAINT assignment_request_stage_check CHECK (stage IN ('created', 'requested', 'assigned', 'known'));
+            ADD CONSTRAINT assignment_request_stage_check CHECK (stage IN ('created', 'reused', 'requested', 'assigned', 'known'));
     END IF;
 END $$;
