@@ -292,4 +292,7 @@ func (relation *relation) chooseKey() {
 		)
 	})
 	relation.Key = relation.Key[:min(len(relation.Key), maxMultisetKeyColumns)]
+	relation.KeyIsAmbiguous = len(relation.Key) == 0 || len(relation.candidateKeys) > 0 && !slices.ContainsFunc(relation.candidateKeys, func(key candidateKey) bool {
+		return !slices.ContainsFunc(key.columns, func(column Column) bool { return !slices.Contains(relation.Key, column) })
+	})
 }

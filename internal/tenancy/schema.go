@@ -121,6 +121,8 @@ type Table struct {
 	// nullable columns, whose NULL is the empty string in the text of a key.
 	Key         []Column
 	KeyIsUnique bool
+	// KeyIsAmbiguous is true if Key is empty, or if the table has unique keys, and Key includes none of them.
+	KeyIsAmbiguous bool
 	// OwnerColumns has every column of this table that its rule reads.
 	OwnerColumns      []Column
 	Parents, Children []*ParentLink

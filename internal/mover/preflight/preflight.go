@@ -76,7 +76,7 @@ type run struct {
 type check func(*run, context.Context) ([]*problem, error)
 
 // catalogChecks find the schemas with which a move would lose or change data. Each cutover repeats them.
-var catalogChecks = []check{(*run).checkUnsupported, (*run).checkLossyTypes, (*run).checkPartitionBounds, (*run).checkTenantContainers}
+var catalogChecks = []check{(*run).checkUnsupported, (*run).checkSharedKeys, (*run).checkLossyTypes, (*run).checkPartitionBounds, (*run).checkTenantContainers}
 
 // CheckCatalogs returns the blocking problems of the schemas for a move in progress, whose mapping can be nil.
 func CheckCatalogs(ctx context.Context, request Request, mapping *remap.Mapping) ([]*cellshiftv1.Problem, error) {
