@@ -30,7 +30,7 @@ WITH sequence_use AS MATERIALIZED (
 const listSequencesSQL = sequenceUseSQL + `
 SELECT DISTINCT format('%I.%I', n.nspname, c.relname) COLLATE "C", s.seqincrement, s.seqcache, s.seqstart, s.seqmin, s.seqmax,
        COALESCE(root_schema.nspname, ''), COALESCE(root.relname, ''), COALESCE(a.attname, ''), COALESCE(u.expression, ''),
-       n.nspname, c.relname, ` + tenancy.IsStandaloneSequenceSQL + `,
+       n.nspname, c.relname, ` + tenancy.IsStandaloneSequenceSQL + `, COALESCE(` + columnKeySQL + `, ''),
        COALESCE(root.oid = u.table_oid AND (root.relkind = 'r' AND root.relpages BETWEEN 1 AND 128 OR EXISTS (
            SELECT FROM pg_index i JOIN pg_class ic ON ic.oid = i.indexrelid
            WHERE i.indrelid = u.table_oid AND i.indkey[0] = u.column_number AND i.indisvalid AND i.indpred IS NULL
@@ -58,10 +58,11 @@ func listSequences(ctx context.Context, q pg.Querier, schema *tenancy.Schema) ([
 		tableName, sequenceName                         tenancy.TableName
 		increment, cacheSize, start, minValue, maxValue int64
 		isStandalone, isCheapToProbe                    bool
+		suppliedColumn                                  columnKey
 	)
 	rows, _ := q.Query(ctx, listSequencesSQL)
 	_, err := pgx.ForEachRow(rows, []any{&name, &increment, &cacheSize, &start, &minValue, &maxValue,
-		&tableName.Schema, &tableName.Name, &columnName, &expression, &sequenceName.Schema, &sequenceName.Name, &isStandalone, &isCheapToProbe}, func() error {
+		&tableName.Schema, &tableName.Name, &columnName, &expression, &sequenceName.Schema, &sequenceName.Name, &isStandalone, &suppliedColumn, &isCheapToProbe}, func() error {
 		table := schema.GetTable(tableName)
 		needsShare := table != nil && (table.Kind == tenancy.KindOwned || table.Kind == tenancy.KindShared)
 		if isStandalone {
@@ -77,6 +78,9 @@ func listSequences(ctx context.Context, q pg.Querier, schema *tenancy.Schema) ([
 				cacheSize: cacheSize, start: key.toOrdinal(start), limit: limit, inferredLimit: limit, guessedLimit: limit})
 		}
 		state := sequences[len(sequences)-1]
+		if suppliedColumn != "" {
+			state.columns = append(state.columns, suppliedColumn)
+		}
 		if table == nil {
 			// The application calls nextval itself, and may store the result in an int4 column.
 			state.inferredLimit = state.getBound(math.MaxInt32)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/idrange/idrangetest"
 )
 
@@ -20,6 +21,7 @@ func TestLargeLedgerFitsOneEtcdRequest(t *testing.T) {
 		for number := range sequenceCount {
 			name, base := fmt.Sprintf("public.invoice_number_of_organization_%d", number), ordinal(1<<63+minWideGap+random.Uint64N(100_000))
 			expected[name] = &ledgerEntry{Base: base, High: base + minWideShareSize, GrantRequest: random.Uint64(), GrantFirst: base + 1}
+			expected[name].Columns = map[columnKey]domain.CellName{columnKey(fmt.Sprintf("public.invoice_of_organization_%d.number int8", number)): "cell-1"}
 			current.Sequences[name] = expected[name]
 		}
 	}))

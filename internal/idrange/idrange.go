@@ -57,8 +57,10 @@ func RecordShares(ctx context.Context, store Store, cellName domain.CellName, ds
 		for _, entry := range current.Sequences {
 			entry.GrantRequest, entry.GrantFirst = 0, 0
 		}
+		current.recordColumns(surveyed)
 		for _, state := range surveyed.sequences {
 			current.getEntry(state).recordSequence(state, false)
+			current.synchronizeEntries(state)
 		}
 	})
 }

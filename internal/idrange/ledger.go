@@ -47,6 +47,9 @@ type ledger struct {
 	Sequences   map[string]*ledgerEntry `json:"sequences"`
 	// Sources has the cells that a tenant may have left.
 	Sources map[domain.CellName]sourceHistory `json:"sources,omitempty"`
+
+	// entriesByColumn is the index of the entries' Columns, which recordColumns builds.
+	entriesByColumn map[columnKey][]*ledgerEntry
 }
 
 type ledgerEntry struct {
@@ -57,6 +60,8 @@ type ledgerEntry struct {
 	// The latest grant, which is repeated for a concurrent or retried request.
 	GrantRequest uint64  `json:"grant_request,omitempty"`
 	GrantFirst   ordinal `json:"grant_first,omitempty"`
+	// Columns has each column that a sequence of this name supplies, with the first cell on which it did.
+	Columns map[columnKey]domain.CellName `json:"columns,omitempty"`
 }
 
 // allocation is what the ledger decided for one cell.
@@ -107,6 +112,7 @@ func updateLedger(ctx context.Context, store Store, change func(*ledger)) error 
 func (l *ledger) allocateShares(surveys []*survey) (allocations []allocation, invalidatedShares bool) {
 	for _, current := range surveys {
 		current.holder = l.recordServerStart(current)
+		invalidatedShares = l.recordColumns(current) || invalidatedShares
 		_, isKnownCell := l.CellIndexes[current.cellName]
 		for _, state := range current.sequences {
 			entry := l.getEntry(state)
@@ -115,21 +121,27 @@ func (l *ledger) allocateShares(surveys []*survey) (allocations []allocation, in
 			if entry.recordSequence(state, !isKnownCell && state.share != share{} && state.share.first <= entry.High) {
 				invalidatedShares = true
 			}
+			l.synchronizeEntries(state)
 		}
 	}
-	lowerBounds := map[sequenceKey]ordinal{}
+	lowerBounds, columnBounds := map[sequenceKey]ordinal{}, map[columnKey]ordinal{}
 	for _, current := range surveys {
+		previousColumnBounds := maps.Clone(columnBounds)
 		result := allocation{cellIndex: l.getCellIndex(current.cellName)}
 		for _, state := range current.sequences {
 			entry := l.getEntry(state)
 			var lowerBound ordinal
 			if entry.canPreserveOrder(state) {
 				lowerBound = lowerBounds[state.sequenceKey]
+				for _, column := range state.columns {
+					lowerBound = max(lowerBound, previousColumnBounds[column])
+				}
 			}
 			held := state.share
 			if !entry.isShareValid(state, lowerBound) || getDistance(state.position, held.last) < (held.last-held.first)/reserveDivisor {
 				if granted, isGranted := entry.grantShare(state, lowerBound, hashRequest(current, state)); isGranted {
 					held = granted
+					l.synchronizeEntries(state)
 					result.grants = append(result.grants, grant{state, granted})
 				} else {
 					result.exhaustedNames = append(result.exhaustedNames, state.name)
@@ -142,6 +154,9 @@ func (l *ledger) allocateShares(surveys []*survey) (allocations []allocation, in
 				}
 			}
 			lowerBounds[state.sequenceKey] = max(held.last, state.position, state.highestID)
+			for _, column := range state.columns {
+				columnBounds[column] = max(columnBounds[column], lowerBounds[state.sequenceKey])
+			}
 		}
 		allocations = append(allocations, result)
 	}
@@ -180,9 +195,7 @@ func hashRequest(current *survey, state *sequence) uint64 {
 func (e *ledgerEntry) recordSequence(state *sequence, isShareContested bool) bool {
 	// A ledger that was restored from a backup learns of later grants here.
 	e.Base = max(e.Base, state.share.base)
-	if state.share.last > e.High {
-		e.High, e.GrantRequest = state.share.last, 0
-	}
+	e.raiseHigh(state.share.last)
 
 	// Rows of other cells' shares arrive by moves, so a high ID alone does not prove an explicit one.
 	var unmanaged ordinal
@@ -196,11 +209,9 @@ func (e *ledgerEntry) recordSequence(state *sequence, isShareContested bool) boo
 		return false
 	}
 
-	hadGrants := e.High > e.Base
+	hadGrants := e.hasGrants()
 	previousBase := e.Base
-	if unmanaged > e.High {
-		e.High, e.GrantRequest = unmanaged, 0
-	}
+	e.raiseHigh(unmanaged)
 	remaining := getDistance(unmanaged, e.getLimit(state))
 	gap := remaining / narrowGapDivisor
 	if remaining > minWideSpace {
@@ -211,6 +222,15 @@ func (e *ledgerEntry) recordSequence(state *sequence, isShareContested bool) boo
 		e.High = max(e.High, e.Base)
 	}
 	return hadGrants && e.Base > previousBase
+}
+
+func (e *ledgerEntry) hasGrants() bool { return e.High > e.Base }
+
+// raiseHigh also ends the repetition of the latest grant, whose range ends at High.
+func (e *ledgerEntry) raiseHigh(high ordinal) {
+	if high > e.High {
+		e.High, e.GrantRequest = high, 0
+	}
 }
 
 // isInLatestGrant recognises a cell whose setval took effect before its share row committed.

@@ -6,7 +6,7 @@ type ordinal uint64
 
 const signBit = 1 << 63
 
-// sequenceKey identifies a sequence across cells.
+// sequenceKey identifies a sequence across cells, as does each columnKey of it.
 type sequenceKey struct {
 	// name is schema-qualified and quoted.
 	name         string
@@ -66,6 +66,8 @@ type sequence struct {
 	inferredLimit ordinal
 	// guessedLimit is inferredLimit if the columns that name no table hold such copies too.
 	guessedLimit ordinal
+	// columns are the columns that the sequence supplies.
+	columns []columnKey
 	// probes are the columns whose highest value is cheap to read.
 	probes []probe
 
