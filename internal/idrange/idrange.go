@@ -135,7 +135,10 @@ func (a allocator) reconcileCells(ctx context.Context, names []domain.CellName) 
 	err = updateLedger(ctx, a.store, func(current *ledger) {
 		allocations, invalidatedShares = current.allocateShares(surveys)
 		if names[0] == a.source {
-			current.recordSource(surveys[0])
+			// The target is the source of the reverse replication.
+			for _, surveyed := range surveys {
+				current.recordSource(surveyed)
+			}
 		}
 	})
 	if err != nil {

@@ -45,7 +45,7 @@ type ledger struct {
 	// CellIndexes select the range in which a new sequence starts, before it has a share.
 	CellIndexes map[domain.CellName]int `json:"cell_indexes"`
 	Sequences   map[string]*ledgerEntry `json:"sequences"`
-	// Sources has the cells that a tenant may have left.
+	// Sources has the cells whose IDs a move or its reverse replication may have copied.
 	Sources map[domain.CellName]sourceHistory `json:"sources,omitempty"`
 
 	// entriesByColumn is the index of the entries' Columns, which recordColumns builds.

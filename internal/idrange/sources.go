@@ -1,9 +1,9 @@
 package idrange
 
-// sourceHistory makes a cell get new shares at the first restart after a tenant has left it. A restore of its
-// files looks like a restart, and sets its sequences back below IDs that the tenant has taken along.
+// sourceHistory makes a cell get new shares at the first restart after a move from or to it. A restore of its
+// files looks like a restart, and sets its sequences back below IDs that the move or its reverse replication has copied to the other cell.
 type sourceHistory struct {
-	// MoveServerStart is the server's start time at the latest move from the cell, or empty after a restart.
+	// MoveServerStart is the server's start time at the latest move from or to the cell, or empty after a restart.
 	MoveServerStart string `json:"move_server_start,omitempty"`
 	// HolderSuffix changes with each such restart.
 	HolderSuffix string `json:"holder_suffix,omitempty"`
