@@ -239,12 +239,17 @@ func (e *ledgerEntry) isInLatestGrant(state *sequence) bool {
 	return e.GrantFirst != 0 && state.position >= e.GrantFirst && state.position-e.GrantFirst <= 2*state.step
 }
 
-// getLimit ignores an inferred limit that existing IDs already contradict, and a guessed one before it would deny a share.
-func (e *ledgerEntry) getLimit(state *sequence) ordinal {
-	limit, highest := state.limit, max(e.High, state.position)
-	if highest <= state.inferredLimit {
-		limit = min(limit, state.inferredLimit)
+// getKnownLimit ignores the guessed limit, and an inferred one that existing IDs already contradict.
+func (e *ledgerEntry) getKnownLimit(state *sequence) ordinal {
+	if max(e.High, state.position) <= state.inferredLimit {
+		return min(state.limit, state.inferredLimit)
 	}
+	return state.limit
+}
+
+// getLimit also applies the guessed limit, until shortly before it would deny a share.
+func (e *ledgerEntry) getLimit(state *sequence) ordinal {
+	limit, highest := e.getKnownLimit(state), max(e.High, state.position)
 	if getDistance(highest, state.guessedLimit) > getDistance(state.start, state.guessedLimit)/guessedLimitDivisor {
 		limit = min(limit, state.guessedLimit)
 	}
@@ -260,9 +265,11 @@ func (e *ledgerEntry) isWide(state *sequence) bool {
 }
 
 // canPreserveOrder also admits an int4 sequence, or an int8 one with an inferred limit, for the first quarter of that range.
+// A guessed limit only reduces the size of the shares.
 func (e *ledgerEntry) canPreserveOrder(state *sequence) bool {
+	limit := e.getKnownLimit(state)
 	return getDistance(e.High, state.limit) > minOrderedSpace &&
-		(e.isWide(state) || e.getRemaining(state) > getDistance(state.start, e.getLimit(state))/4*3)
+		getDistance(e.High, limit) > min(minWideSpace, getDistance(state.start, limit)/4*3)
 }
 
 func (e *ledgerEntry) isShareValid(state *sequence, lowerBound ordinal) bool {
