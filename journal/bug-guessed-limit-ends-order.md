@@ -1,0 +1,13 @@
+# An unrelated `integer` column made `bigint` IDs go back
+
+**Found by** the tester of histories. With an undeclared `external_id integer` in another table, a tenant's first move gave ID 648,358,867 after 835,749,464.
+
+**Cause.** Such a column may hold any table's IDs, so the shares stay within `integer`. That guess also brought the rule that a narrow sequence is ordered only for a quarter of its range.
+
+**Fix.** The guess only sets the size of the shares. The order depends on the known limits.
+
+**Rejected by reasoning.** Dropping the guess at a quarter would overflow a real reference after about 55 moves. Refusing moves until the column is declared would stop ordinary schemas, and reverts.
+
+**Cost.** Each move to a lower share uses at least 1/256 of the remaining `integer` range. By calculation the guess ends after at most 700 such moves, and an undeclared column that does hold the IDs then fails with `22003`. An entry under `references` prevents that.
+
+**Test.** `test/bugs/histories/unrelated-integer-column-makes-bigint-ids-go-back.sh`.
