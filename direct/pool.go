@@ -2,8 +2,8 @@ package direct
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -21,6 +21,7 @@ type cellPool struct {
 	startTime, restartCount atomic.Int64
 	// isReadCommittedDefault is true if the last new connection had that default_transaction_isolation.
 	isReadCommittedDefault atomic.Bool
+	probeMutex             sync.Mutex
 }
 
 func newCellPool(settings string, identity fence.CellIdentity) (*cellPool, error) {
@@ -58,17 +59,30 @@ func (pool *cellPool) usesTransactionSnapshot(level pgx.TxIsoLevel) bool {
 }
 
 func (pool *cellPool) recordStartTime(ctx context.Context, conn *pgx.Conn) error {
-	var startTime time.Time
+	var startTime int64
 	var defaultLevel pgx.TxIsoLevel
-	if err := conn.QueryRow(ctx, "SELECT pg_catalog.pg_postmaster_start_time(), pg_catalog.current_setting('default_transaction_isolation')",
+	if err := conn.QueryRow(ctx, "SELECT (extract(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1000000)::bigint, pg_catalog.current_setting('default_transaction_isolation')",
 		pgx.QueryExecModeExec).Scan(&startTime, &defaultLevel); err != nil {
 		return err
 	}
 	pool.isReadCommittedDefault.Store(defaultLevel == pgx.ReadCommitted)
 	// The count rises first, so that no concurrent connection finds the new time beside the old count.
-	if previous := pool.startTime.Load(); previous != 0 && previous != startTime.UnixMicro() {
+	if previous := pool.startTime.Load(); previous != 0 && previous != startTime {
 		pool.restartCount.Add(1)
+		pool.Reset() // A replaced primary need not have closed its connections.
 	}
-	pool.startTime.Store(startTime.UnixMicro())
+	pool.startTime.Store(startTime)
 	return nil
+}
+
+// probePrimary counts a failover that the pool's connections have not noticed. It opens at most one connection at a time.
+func (pool *cellPool) probePrimary(ctx context.Context) {
+	if !pool.probeMutex.TryLock() {
+		return
+	}
+	defer pool.probeMutex.Unlock()
+	if conn, err := pgx.ConnectConfig(ctx, pool.Config().ConnConfig); err == nil {
+		_ = pool.recordStartTime(ctx, conn) // The caller repeats the probe.
+		pg.Close(conn)
+	}
 }

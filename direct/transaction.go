@@ -79,18 +79,29 @@ func (client *Client) hasLeftCell(ctx context.Context, cached route) bool {
 }
 
 // beginTransaction returns errRerouted if a cell that the tenant has left hangs or fails the login. Only its fence would say so otherwise.
+// It returns errRestarted if a primary hangs and has been replaced.
 func (client *Client) beginTransaction(ctx context.Context, current route, options pgx.TxOptions) (pgx.Tx, error) {
 	beginContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer time.AfterFunc(refreshTimeout, func() {
-		for !client.hasLeftCell(beginContext, current) {
-			if pg.Sleep(beginContext, refreshTimeout) != nil {
-				return
+	cancelWhen := func(cause error, isDue func() bool) *time.Timer {
+		return time.AfterFunc(refreshTimeout, func() {
+			for !isDue() {
+				if pg.Sleep(beginContext, refreshTimeout) != nil {
+					return
+				}
 			}
-		}
-		cancel(errRerouted)
+			cancel(cause)
+		})
+	}
+	defer cancelWhen(errRerouted, func() bool { return client.hasLeftCell(beginContext, current) }).Stop()
+	defer cancelWhen(errRestarted, func() bool {
+		current.pool.probePrimary(beginContext)
+		return current.restartCount != current.pool.restartCount.Load()
 	}).Stop()
 	tx, err := current.pool.BeginTx(beginContext, options)
+	if err != nil && errors.Is(context.Cause(beginContext), errRestarted) {
+		return nil, errRestarted
+	}
 	if err != nil && (errors.Is(context.Cause(beginContext), errRerouted) || !IsRefused(err) && !isUnavailable(err) && client.hasLeftCell(ctx, current)) {
 		return nil, errRerouted
 	}

@@ -28,6 +28,9 @@ func (f *Fleet) readIsLost(ctx context.Context, tenant authority.Tenant) (isLost
 		row, err := fence.GetStatus(ctx, s, tenant.Key)
 		step := getCorrection(s.name, row, tenant)
 		isLost = step == correctionReportLoss || step == correctionSealOutdated
+		if err == nil && step == correctionActivate {
+			isLost, err = lacksCommittedSteps(ctx, s, tenant)
+		}
 		return err
 	})
 	if err != nil || !isLost {

@@ -61,6 +61,8 @@ func getCorrection(name string, row fence.Status, tenant authority.Tenant) corre
 	case isOwning(row) && (epoch > tenant.GetEpoch() || (epoch == tenant.GetEpoch() && !isRouted)),
 		int64(row.Generation) > tenant.GetGeneration(), int64(row.Attempt) > tenant.GetAttempt():
 		return correctionAdopt
+	case !isRouted && isOwning(row) && slices.Contains(tenant.GetFormerCells(), name):
+		return correctionSeal
 	case !isRouted:
 		return correctionNone
 	case tenant.GetCell() == name:
@@ -310,6 +312,11 @@ func applyCorrection(ctx context.Context, s session, step correction, row fence.
 	case correctionUnseal:
 		return fence.Unseal(ctx, s.Conn, lease.Tenant, lease.Epoch, row.Attempt)
 	case correctionActivate:
+		if isIncomplete, err := lacksCommittedSteps(ctx, s, tenant); err != nil {
+			return err
+		} else if isIncomplete {
+			return applyCorrection(ctx, s, correctionReportLoss, row, tenant)
+		}
 		isExporting := tenant.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE
 		return fence.ForceActivation(ctx, s.Conn, lease.Tenant, row.Epoch, domain.Attempt(tenant.GetCommittedAttempt()), isExporting)
 	case correctionReinstate:
@@ -323,6 +330,11 @@ func applyCorrection(ctx context.Context, s session, step correction, row fence.
 	default:
 		return nil
 	}
+}
+
+// lacksCommittedSteps reports whether the owner was recovered to a time between the drain record of its arrival and the steps after the seal.
+func lacksCommittedSteps(ctx context.Context, s session, tenant authority.Tenant) (bool, error) {
+	return fence.HasPendingSteps(ctx, s.Conn, tenant.Key, domain.Attempt(tenant.GetCommittedAttempt()))
 }
 
 func getLease(tenant authority.Tenant) fence.Lease {

@@ -23,6 +23,7 @@ import (
 	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/mover/indexbuild"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/preparation"
 )
 
 // RemoveCell uninstalls the fence and forgets the cell. It returns the number of routes that it deleted.
@@ -120,7 +121,7 @@ func (f *Fleet) checkRemovable(ctx context.Context, name string, access *authori
 			if err := fence.CheckUninstallable(ctx, s); err != nil || force {
 				return err
 			}
-			return checkNoCopies(ctx, s)
+			return cmp.Or(checkNoCopies(ctx, s), checkNotPrepared(ctx, s))
 		})
 	}
 	switch {
@@ -183,4 +184,17 @@ func checkNoCopies(ctx context.Context, s session) error {
 	return authority.NewError(authority.ErrInvalidState,
 		"tenant %q has an old copy that depends on the fence (%d copies in all), and --force is not given: add its owner's cell if that is missing, and run `cellshift move purge`",
 		copies[0].Tenant, len(copies))
+}
+
+// checkNotPrepared fails if the removal would delete the only record of the settings that `cell prepare` has replaced.
+func checkNotPrepared(ctx context.Context, s session) error {
+	originals, err := preparation.ListOriginals(ctx, s.Conn)
+	switch {
+	case pg.HasCode(err, pgerrcode.UndefinedTable):
+		return nil
+	case err != nil || len(originals) == 0:
+		return err
+	}
+	return authority.NewError(authority.ErrInvalidState,
+		"cell %s has the settings of `cell prepare`, and --force is not given: run `cellshift cell prepare %[1]s --restore` first", s.name)
 }
