@@ -18,6 +18,7 @@ const (
 	// checkTenantSQL fails if the setting names another tenant than the router knows. Plain SQL has no RAISE, so a cast does.
 	checkTenantSQL = `SELECT (CASE WHEN pg_catalog.current_setting('` + sqlscan.TenantSetting + `', true) OPERATOR(pg_catalog.<>) ALL (ARRAY['', @key@@other_spellings@])
 		THEN 'Cellshift: a statement has assigned the tenant under a computed name' ELSE '0' END)::pg_catalog.int4`
+	checkOwnerSQL       = "SELECT cellshift.check_owner(@key@)"
 	checkGlobalReadsSQL = "SELECT cellshift.check_global_reads()"
 )
 
@@ -34,6 +35,9 @@ func (tr *translator) listFollowUps(info *sqlscan.Statement, sql string) (follow
 	}
 	if tr.needsGlobalReadCheck(info, sql) {
 		followUps = append(followUps, followUp{checkGlobalReadsSQL, originRouter})
+	}
+	if tr.needsSequencePositionCheck(info) {
+		followUps = append(followUps, followUp{tr.transaction.formatTenantSQL(checkOwnerSQL), originRouter})
 	}
 	tr.round.hasDataStatement = tr.round.hasDataStatement || info.Kind.AccessesData()
 	switch t := &tr.transaction; {
@@ -55,6 +59,12 @@ func (tr *translator) needsGlobalReadCheck(info *sqlscan.Statement, sql string) 
 	}
 	return tr.round.hasDataStatement ||
 		slices.ContainsFunc(sqlscan.ListCalledFunctions(tr.settings.maskText(sql), tr.settings.parameters.HasBackslashEscapes), tr.group.Catalog.HasFunction)
+}
+
+// needsSequencePositionCheck reports whether info can see a sequence that a seal after the guard has exhausted. A standby's results are always checked.
+func (tr *translator) needsSequencePositionCheck(info *sqlscan.Statement) bool {
+	t := &tr.transaction
+	return t.effects.Has(sqlscan.FlagReadsSequencePosition) && t.tenant != nil && tr.standby == nil && !t.isStandalone && info.Kind.AccessesData() && info.Kind != sqlscan.KindCopyIn
 }
 
 func (tr *translator) sendFollowUps(followUps []followUp) {

@@ -1,12 +1,14 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
 // standbySetting lets a session's reads run on standbys. It is off by default: it takes load
@@ -15,6 +17,8 @@ const standbySetting = "cellshift.standby_reads"
 
 // standbyQueueTimeout is how long a read waits for a standby's pool before it uses the primary.
 const standbyQueueTimeout = 250 * time.Millisecond
+
+const unconfirmedResultsMessage = "the primary did not confirm the results of a standby"
 
 // primaryFlags mark statements that need the primary, or whose effects outlive the transaction.
 const primaryFlags = sqlscan.FlagNeedsPrimary | sqlscan.FlagMayPin | sqlscan.FlagHidesSettingName | sqlscan.FlagChangesSettings
@@ -60,7 +64,25 @@ func (e *exchange) confirmStandbyResults() error {
 		e.round.retry = retry{reason: retryOnPrimary}
 		return nil
 	}
-	return addHint(newFatalError(pgerrcode.SerializationFailure, "the primary did not confirm the results of a standby"), "Reconnect and retry the transaction.")
+	return addHint(newFatalError(pgerrcode.SerializationFailure, unconfirmedResultsMessage), "Reconnect and retry the transaction.")
+}
+
+// replaceStandbyResults fails a finished request whose results the primary has not confirmed, and drops those that are still buffered.
+func (tr *translator) replaceStandbyResults() error {
+	rest := tr.client.Output
+	for len(rest) > 0 && slices.Contains([]byte{wire.ParseComplete, wire.BindComplete, wire.CloseComplete, wire.ParameterDescription, wire.RowDescription, wire.NoData}, rest[0]) {
+		_, rest = wire.CutMessage(rest)
+	}
+	tr.client.Output = tr.client.Output[:len(tr.client.Output)-len(rest)]
+	// Any other error can depend on the old copy's data.
+	failure := tr.round.failure
+	if failure == nil || failure.Code != pgerrcode.QueryCanceled {
+		failure = addHint(newError(pgerrcode.SerializationFailure, unconfirmedResultsMessage), "Retry the transaction.")
+	}
+	if err := ignoreInterruption(tr.failStatement(failure)); err != nil {
+		return err
+	}
+	return tr.translateSync()
 }
 
 // refuseStandbyLock keeps a statement that can take an advisory lock or pin its session off a standby, whose locks exclude no session of the primary.

@@ -39,7 +39,11 @@ func (tr *translator) translateRequest() error {
 	if err := ignoreInterruption(tr.receiveResponses()); err != nil || tr.round.retry.isScheduled() {
 		return err
 	}
-	return tr.confirmStandbyResults()
+	err := tr.confirmStandbyResults()
+	if err != nil && tr.request.hasOneStatement && !tr.round.hasTransactionEnd {
+		return tr.replaceStandbyResults()
+	}
+	return err
 }
 
 func (tr *translator) translateMessage(message wire.Message) error {

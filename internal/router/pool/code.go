@@ -75,13 +75,13 @@ type CallEffects struct {
 	ReadsSequenceState bool
 	// MayHideWrite means that the call can succeed on a standby without a write that it makes on a primary.
 	MayHideWrite bool
-	// Flags is a subset of serverLocalFlags, randomFlags, FlagMayUnpin, FlagHidesSettingName, FlagComputesSettingName and FlagWritesUnfenced.
+	// Flags is a subset of serverLocalFlags, randomFlags, FlagMayUnpin, FlagHidesSettingName, FlagComputesSettingName, FlagReadsSequencePosition and FlagWritesUnfenced.
 	Flags sqlscan.Flags
 }
 
 func newCallEffects(code string, scanned sqlscan.Statement) CallEffects {
 	effects := CallEffects{
-		Flags:         scanned.Flags & (serverLocalFlags | sqlscan.FlagWritesUnfenced | sqlscan.FlagMayUnpin | sqlscan.FlagComputesSettingName | randomFlags),
+		Flags:         scanned.Flags & (serverLocalFlags | sqlscan.FlagWritesUnfenced | sqlscan.FlagMayUnpin | sqlscan.FlagComputesSettingName | sqlscan.FlagReadsSequencePosition | randomFlags),
 		ResetSettings: scanned.ResetSettings, ChangesProcess: scanned.Flags.Has(sqlscan.FlagChangesProcess),
 		ReadsSequenceState: scanned.Flags.Has(sqlscan.FlagReadsSequenceState),
 		AssignsTenant:      slices.ContainsFunc(scanned.SetConfigCalls, func(call sqlscan.SetConfigCall) bool { return call.Name.Text == sqlscan.TenantSetting }),

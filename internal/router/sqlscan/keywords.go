@@ -109,6 +109,13 @@ func (s *Statement) scanSessionEffect(name []byte, previous token, tokens *lexer
 		s.Flags |= FlagNeedsPrimary | FlagReadsSequenceState
 	case "pg_advisory_xact_lock", "pg_advisory_xact_lock_shared", "pg_try_advisory_xact_lock", "pg_try_advisory_xact_lock_shared":
 		s.Flags |= FlagNeedsPrimary | FlagTakesAdvisoryLock
+	case "last_value":
+		// With arguments, it is the window function.
+		if !tokens.peekToken().isSymbol('(') {
+			s.Flags |= FlagReadsSequencePosition
+		}
+	case "pg_sequences", "pg_sequence_last_value", "pg_get_sequence_data":
+		s.Flags |= FlagReadsSequencePosition
 	case "hold":
 		if previous.isWord("with") {
 			s.Flags |= FlagMayPin

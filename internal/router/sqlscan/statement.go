@@ -106,6 +106,8 @@ const (
 	// FlagSeedsRandom marks setseed and SET seed, and FlagReadsRandom a call whose result depends on them.
 	FlagSeedsRandom
 	FlagReadsRandom
+	// FlagReadsSequencePosition marks a read of a sequence's last value, which ignores the snapshot.
+	FlagReadsSequencePosition
 )
 
 // Has reports whether any of the flags in mask is set.
