@@ -60,8 +60,9 @@ func (worker *replicator) acknowledgeBlockingReinsertion(ctx context.Context, ca
 // sendReport clears the flag only after the replica's commit. A replica that cannot apply a batch never sets the flag, which would stop all its references.
 func (batch *batch) sendReport(ctx context.Context) error {
 	if batch.report.isAnnounced || !batch.hasClearFlag {
-		if _, err := batch.replica.Exec(ctx, `SELECT setval('cellshift.global_reinsertion_flag', $1::boolean::int)
-			WHERE coalesce(pg_sequence_last_value('cellshift.global_reinsertion_flag'), 0) <> $1::boolean::int`, batch.report.isAnnounced); err != nil {
+		if _, err := batch.replica.Exec(ctx, `SELECT setval('cellshift.global_reinsertion_flag', flag_value)
+			FROM (SELECT CASE WHEN $1 THEN 1 ELSE cellshift.get_clear_flag_value() END) flag(flag_value)
+			WHERE pg_sequence_last_value('cellshift.global_reinsertion_flag') IS DISTINCT FROM flag_value`, batch.report.isAnnounced); err != nil {
 			return err
 		}
 		batch.hasClearFlag = !batch.report.isAnnounced

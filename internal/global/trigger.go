@@ -172,7 +172,7 @@ const referenceWait = `
     EXCEPTION WHEN undefined_column OR undefined_table OR undefined_function OR datatype_mismatch THEN
         needs_parent := false;
     END;
-    IF needs_parent AND pg_sequence_last_value('cellshift.global_reinsertion_flag') = 1 THEN
+    IF needs_parent AND cellshift.is_reinsertion_flag_set() THEN
         PERFORM cellshift.wait_for_global_reinsertions();
     END IF;
     start_cycle := NULL;

@@ -253,6 +253,14 @@ BEGIN
     PERFORM setval('cellshift.global_acknowledged_reinsertion', min(reinsertion_number)) FROM cellshift.global_replica;
 END $$;
 
+-- Replica: the value that clears global_reinsertion_flag. A failover or a restore can undo a deletion that the replica has reported,
+-- so the value changes with each start of a server, and with the restore of a dump.
+CREATE OR REPLACE FUNCTION cellshift.get_clear_flag_value() RETURNS bigint
+LANGUAGE sql STABLE RETURN (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint + 'cellshift.global_reinsertion_flag'::regclass::oid::bigint;
+
+CREATE OR REPLACE FUNCTION cellshift.is_reinsertion_flag_set() RETURNS boolean
+LANGUAGE sql RETURN coalesce(pg_sequence_last_value('cellshift.global_reinsertion_flag') <> cellshift.get_clear_flag_value(), false);
+
 -- Replica: precedes a reference while global_reinsertion_flag is set. One wait suffices for a client's statement.
 CREATE OR REPLACE FUNCTION cellshift.wait_for_global_reinsertions() RETURNS void
 LANGUAGE plpgsql AS $$
@@ -262,7 +270,7 @@ DECLARE
     statement_id text := extract(epoch FROM statement_timestamp());
 BEGIN
     IF current_setting('cellshift.global_current_statement', true) IS DISTINCT FROM statement_id THEN
-        WHILE pg_sequence_last_value('cellshift.global_reinsertion_flag') = 1 AND NOT cellshift.poll_global_cycle(start_cycle, start_time) LOOP END LOOP;
+        WHILE cellshift.is_reinsertion_flag_set() AND NOT cellshift.poll_global_cycle(start_cycle, start_time) LOOP END LOOP;
         PERFORM set_config('cellshift.global_current_statement', statement_id, true);
     END IF;
 END $$;

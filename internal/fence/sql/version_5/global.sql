@@ -35,5 +35,5 @@ CREATE INDEX IF NOT EXISTS global_deleted_key_transaction_id ON cellshift.global
 -- Registers that every snapshot can read. Home: the number of the latest announced reinsertion, and the lowest reinsertion_number.
 CREATE SEQUENCE IF NOT EXISTS cellshift.global_reinsertion;
 CREATE SEQUENCE IF NOT EXISTS cellshift.global_acknowledged_reinsertion MINVALUE 0;
--- Replica: 1 while it can lack an announced reinsertion.
+-- Replica: 1 while it can lack an announced reinsertion, and otherwise the result of get_clear_flag_value.
 CREATE SEQUENCE IF NOT EXISTS cellshift.global_reinsertion_flag MINVALUE 0;
