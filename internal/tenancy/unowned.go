@@ -1,6 +1,7 @@
 package tenancy
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -34,6 +35,20 @@ func (table *Table) GetNeedsOwnerPredicate(alias string) string {
 		return "false"
 	}
 	return negateConditions(table.listExemptions(), alias)
+}
+
+// GetAwaitsParentPredicate is true if the row names, without a foreign key, an absent parent that the cell has not deleted within a day.
+func (table *Table) GetAwaitsParentPredicate(alias string) string {
+	const parentAlias = "cellshift_awaited"
+	terms := []string{"false"}
+	for _, link := range table.Parents {
+		if !link.Enforced {
+			terms = append(terms, restrictValue(link.namesParent(alias), fmt.Sprintf(
+				"NOT EXISTS (SELECT FROM %s AS %s WHERE %s OFFSET 0) AND NOT EXISTS (SELECT FROM cellshift.deleted_key WHERE key_digest = %s OFFSET 0)",
+				link.Parent.GetRelation(), parentAlias, link.GetJoinCondition(alias, parentAlias), link.GetKeyDigestExpression(link.GetParentValue(alias)))))
+		}
+	}
+	return joinOr(terms...)
 }
 
 // GetNullOwnerPredicate is true if every column of the table's rule is NULL, which an index on one of them can serve.

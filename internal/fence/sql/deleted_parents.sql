@@ -64,13 +64,6 @@ BEGIN
     RETURN cellshift.lock_possible_owners();
 END $$;
 
--- True if a tenant has left, or can have left since the snapshot. A function of its own, so that all tables share its plan.
-CREATE OR REPLACE FUNCTION cellshift.has_any_departure() RETURNS boolean
-LANGUAGE plpgsql AS $$
-BEGIN
-    RETURN cellshift.has_fenced_rows() AND cellshift.uses_transaction_snapshot() OR EXISTS (SELECT FROM cellshift.ownership WHERE has_departed);
-END $$;
-
 -- The WHEN clause of a trigger function that records deleted keys. Both results are NULL if foreign keys tie all children to the table.
 CREATE OR REPLACE FUNCTION cellshift.create_deletion_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
 LANGUAGE plpgsql AS $$
@@ -80,7 +73,7 @@ BEGIN
             cellshift.render_handler(cellshift.render_statements(bound, 'link_hashes := @OLD.link_hashes@; cellshift_tenant := @OLD.owner@;'), 'NULL;')
             || '    FOUND := cellshift.record_deleted_keys(link_hashes) IS NULL;'
             -- A cascade has already deleted the row's own parent.
-            || ' FOUND := cellshift.store_deleted_keys(link_hashes, COALESCE(cellshift_tenant, cellshift.get_checked_tenant())) IS NULL;');
-        branch := cellshift.render_guard_call('NEW.ctid IS NULL AND cellshift.has_any_departure()', function_name, root);
+            || ' FOUND := cellshift.store_deleted_keys(link_hashes, COALESCE(cellshift_tenant, cellshift.get_checked_tenant(), '''')) IS NULL;');
+        branch := cellshift.render_guard_call('NEW.ctid IS NULL', function_name, root);
     END IF;
 END $$;

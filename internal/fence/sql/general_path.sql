@@ -62,6 +62,12 @@ BEGIN
     END IF;
 $template$);
     END IF;
+    IF bound -> 'templates' ? 'parent_digests' THEN
+        -- The tenant can insert the parent in a later transaction, which a cutover must not separate from this one.
+        statements := statements || cellshift.render_statements(bound, $template$    IF new_owner IS NULL AND new_is_dangling AND cellshift.has_assignments() AND cellshift.get_checked_tenant() IS NOT NULL
+        AND (TG_OP = 'INSERT' OR is_reparented) THEN needs_owner := @NEW.needs_owner@; END IF;
+$template$);
+    END IF;
     IF bound -> 'templates' ?| '{link_hashes, parent_owners}' THEN
         statements := statements || cellshift.render_statements(bound, $template$    IF cellshift.has_import() THEN
         old_hashes := @OLD.link_hashes@;

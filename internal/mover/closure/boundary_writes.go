@@ -95,9 +95,9 @@ func (checker *Checker) checkWrittenReferrers(ctx context.Context, rows writtenR
 func (checker *Checker) checkUnownedRows(ctx context.Context, rows writtenRows) ([]Violation, error) {
 	table := rows.table
 	columns := sliceutil.AppendDistinct(slices.Clone(table.Key), table.OwnerColumns...)
-	results, err := checker.Source.runScript(ctx, "", []string{fmt.Sprintf("SELECT %s::text %s AND %s IS NULL AND NOT %s AND %s LIMIT %d",
+	results, err := checker.Source.runScript(ctx, "", []string{fmt.Sprintf("SELECT %s::text %s AND %s IS NULL AND (NOT %s OR %s) AND %s LIMIT %d",
 		"ROW("+transfer.JoinColumns(columns, func(column tenancy.Column) string { return column.Qualify(alias) })+")", rows.getFromSQL(table),
-		table.GetOwnerExpression(alias), table.GetDanglingPredicate(alias), table.GetNeedsOwnerPredicate(alias), maxSampleCount)})
+		table.GetOwnerExpression(alias), table.GetDanglingPredicate(alias), table.GetAwaitsParentPredicate(alias), table.GetNeedsOwnerPredicate(alias), maxSampleCount)})
 	if err != nil || len(results[0]) == 0 {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ BEGIN
         WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.find_exceeded_share(cellshift.parse_share_ends(
             pg_catalog.jsonb_object_field(cellshift.get_share_ends(), 'OID'))) IS NOT NULL AND cellshift.refuse_exceeded_share('OID') THEN false
         WHEN CASE WHEN (NEW."org_id" IS NULL) AND NEW.ctid IS NOT NULL OR OLD.ctid IS NOT NULL AND (OLD."org_id" IS NULL) THEN cellshift.guard_null_owner_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
-        WHEN CASE WHEN NEW.ctid IS NULL AND cellshift.has_any_departure() THEN cellshift.guard_deletion_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN CASE WHEN NEW.ctid IS NULL THEN cellshift.guard_deletion_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN false
         WHEN NOT cellshift.has_fenced_rows() THEN true
         WHEN cellshift.has_import() AND cellshift.is_bulk_write(TG_RELID) THEN false
@@ -145,7 +145,7 @@ EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR d
 WHEN cardinality_violation THEN
     RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
-    FOUND := cellshift.record_deleted_keys(link_hashes) IS NULL; FOUND := cellshift.store_deleted_keys(link_hashes, COALESCE(cellshift_tenant, cellshift.get_checked_tenant())) IS NULL;
+    FOUND := cellshift.record_deleted_keys(link_hashes) IS NULL; FOUND := cellshift.store_deleted_keys(link_hashes, COALESCE(cellshift_tenant, cellshift.get_checked_tenant(), '')) IS NULL;
 END
 
 -- guard_null_owner_HASH
