@@ -14,7 +14,7 @@ END $$;
 SELECT cellshift.set_deadlock_timeout();
 
 REVOKE ALL ON ALL FUNCTIONS IN SCHEMA cellshift FROM PUBLIC;
-GRANT EXECUTE ON FUNCTION cellshift.check_owner, cellshift.is_owned, cellshift.mark_nested_change TO PUBLIC;
+GRANT EXECUTE ON FUNCTION cellshift.check_owner, cellshift.is_owned, cellshift.mark_nested_change, cellshift.record_proposed_row TO PUBLIC;
 SELECT cellshift.update_hiding_grant();
 GRANT EXECUTE ON FUNCTION cellshift.wait_for_global_tables, cellshift.check_global_reads TO PUBLIC;
 

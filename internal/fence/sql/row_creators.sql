@@ -18,7 +18,9 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.record_creation(root oid, row_key text[], is_assigned boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF current_setting('cellshift.checked_tenant', true) <> '' THEN
+    IF current_setting('cellshift.checked_tenant', true) <> '' AND NOT is_assigned THEN
+        FOUND := cellshift.add_immutable_creator(root, row_key) IS NULL;
+    ELSIF current_setting('cellshift.checked_tenant', true) <> '' THEN
         FOUND := cellshift.add_creator(root, row_key, current_setting('cellshift.checked_tenant'));
     ELSIF current_setting('cellshift.migration', true) <> '' THEN
         -- The row has no tenant, but the migration can link it to a fenced copy.
@@ -26,6 +28,51 @@ BEGIN
     ELSIF cellshift.list_exporting_tenants() <> '{}' THEN
         INSERT INTO cellshift.pending_creator VALUES (root, row_key, is_assigned);
     END IF;
+END $$;
+
+-- Makes the session's tenant a further creator of an immutable row. A SERIALIZABLE search would conflict with other inserts, and a second record is harmless.
+CREATE OR REPLACE FUNCTION cellshift.add_immutable_creator(root oid, row_key text[]) RETURNS void
+LANGUAGE plpgsql STRICT SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+    tenant_key text := current_setting('cellshift.checked_tenant');
+BEGIN
+    -- A tenant that has left must be refused, although its records remain until the purge.
+    IF current_setting('transaction_isolation') <> 'serializable' AND (NOT cellshift.has_assignments() OR cellshift.lock_tenant(tenant_key) IN ('active', 'exporting')) THEN
+        IF EXISTS (SELECT FROM (SELECT * FROM cellshift.row_creator WHERE key = row_key COLLATE "C" OFFSET 0) AS records WHERE relation = root AND tenant = tenant_key COLLATE "C") THEN
+            RETURN;
+        END IF;
+    END IF;
+    IF cellshift.add_creator(root, row_key, tenant_key) THEN
+        FOUND := cellshift.log_change('r', ARRAY[tenant_key], root, row_key);
+    END IF;
+END $$;
+
+-- Runs before each INSERT into an immutable table, because ON CONFLICT skips the later triggers of a row that another tenant has stored.
+CREATE OR REPLACE FUNCTION cellshift.record_proposed_row() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    root oid := coalesce(pg_partition_root(TG_RELID), TG_RELID);
+    key_sql text;
+    row_key text[];
+BEGIN
+    IF current_setting('cellshift.checked_tenant', true) <> '' THEN
+        SELECT format(definition #>> '{templates, creator_key}', VARIADIC ARRAY(
+            SELECT '($1).' || cellshift.quote_name(operand ->> 'column') FROM jsonb_array_elements(definition -> 'operands') AS operand))
+        INTO key_sql FROM cellshift.fenced_table WHERE relation = root AND definition ? 'is_immutable';
+    END IF;
+    IF key_sql IS NOT NULL THEN
+        BEGIN
+            EXECUTE 'SELECT ' || key_sql INTO row_key USING NEW;
+        EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception THEN
+            BEGIN -- Binding is slow, so it is only for a key that a migration has changed.
+                row_key := cellshift.evaluate_template(cellshift.bind_definition(root), 'creator_key', NEW, NULL::text[]);
+            EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception THEN
+                RETURN NEW;
+            END;
+        END;
+        PERFORM cellshift.add_immutable_creator(root, row_key) WHERE num_nulls(VARIADIC row_key) = 0;
+    END IF;
+    RETURN NEW;
 END $$;
 
 -- Gives the record of a row the key new_key, or deletes it if that is NULL. A sequential scan would conflict with every SERIALIZABLE insert.

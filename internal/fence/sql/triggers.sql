@@ -34,6 +34,9 @@ CROSS JOIN LATERAL (
 -- The bits of type are those of pg_trigger.tgtype: row 1, before 2, insert 4, delete 8, update 16, truncate 32.
 JOIN LATERAL (VALUES
     ('cellshift_cascade_' || fenced.relation, 'O', 1 | cascades.events, 'mark_nested_change', NOT tree.is_shared AND cascades.events > 0),
+    -- A generated key is not that of the row with which an INSERT conflicts.
+    ('cellshift_creator_' || fenced.relation, 'O', 7, 'record_proposed_row', CASE WHEN fenced.definition ? 'is_immutable' THEN NOT EXISTS (
+        SELECT FROM pg_attribute WHERE attrelid = fenced.relation AND fenced.definition -> 'key_column_names' ? attname AND (atthasdef OR attidentity <> '')) END),
     ('cellshift_fence_' || fenced.relation, 'O', 29, 'fence_' || fenced.relation, true),
     ('cellshift_replica_' || fenced.relation, 'R', 29, 'fence_' || fenced.relation, true),
     ('cellshift_truncate', 'A', 34, 'guard_truncate', (NOT tree.is_shared OR fenced.definition ? 'is_immutable') AND member.relkind = 'r')
@@ -178,7 +181,7 @@ BEGIN
         -- Partitions inherit row triggers.
         IF expected.is_missing AND (expected.relation = fenced_root OR expected.type & 1 = 0) THEN
             EXECUTE format('CREATE OR REPLACE TRIGGER %I %s ON %s FOR EACH %s %s EXECUTE FUNCTION cellshift.%I()', expected.name,
-                CASE expected.type WHEN 34 THEN 'BEFORE TRUNCATE' WHEN 9 THEN 'AFTER DELETE' WHEN 17 THEN 'AFTER UPDATE'
+                CASE expected.type WHEN 34 THEN 'BEFORE TRUNCATE' WHEN 7 THEN 'BEFORE INSERT' WHEN 9 THEN 'AFTER DELETE' WHEN 17 THEN 'AFTER UPDATE'
                     WHEN 25 THEN 'AFTER UPDATE OR DELETE' ELSE 'AFTER INSERT OR UPDATE OR DELETE' END,
                 expected.relation::regclass, CASE expected.type WHEN 34 THEN 'STATEMENT' ELSE 'ROW' END,
                 CASE WHEN expected.function_name = 'mark_nested_change' THEN 'WHEN (pg_trigger_depth() > 0)'

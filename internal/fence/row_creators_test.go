@@ -1,0 +1,27 @@
+package fence_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+func TestConflictingInsertRecordsAFurtherCreator(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE blob (digest text PRIMARY KEY) PARTITION BY LIST (digest)", "  blob: {kind: shared, immutable: true}\n")
+	const recordsSQL = "SELECT string_agg(tenant || key[1], ' ' ORDER BY tenant, key) FROM cellshift.row_creator"
+	f.execute(f.app, "CREATE TABLE blob_default PARTITION OF blob DEFAULT")
+	f.execute(f.app, checkTenant2+"INSERT INTO blob VALUES ('a'), ('b'), ('c')")
+	f.execute(f.app, checkTenant1+"INSERT INTO blob VALUES ('a'), ('a') ON CONFLICT DO NOTHING")
+	f.execute(f.app, "ALTER TABLE blob RENAME digest TO hash")
+	f.startLog()
+	f.beginExport()
+	f.requireLogged(checkTenant1+"INSERT INTO blob VALUES ('b') ON CONFLICT DO NOTHING", "r 1 blob b")
+	require.Equal(t, "1a 1b 2a 2b 2c", f.queryText(f.admin, recordsSQL))
+
+	stale := f.connectApp("BEGIN;" + checkTenant1)
+	require.NoError(t, f.freeze(1).Seal(f.ctx, "cell-2"))
+	f.requireRefusal(f.try(stale, "INSERT INTO blob VALUES ('c') ON CONFLICT DO NOTHING"), fence.StateSealed)
+}
