@@ -12,6 +12,6 @@
 
 **Rejected.** Recording the departed tenants' keys instead: a stale connection can name a parent that the new owner has created.
 
-**Cost and limits.** On such a cell, each deletion of a parent whose children have no foreign key looks its tenant up, and writes a row with two index entries. A deletion that is older than a day, or than the cell's first departure, is unknown.
+**Cost and limits.** On such a cell, each deletion of a parent whose children have no foreign key looks its tenant up, and writes a row with two index entries. A deletion that is older than a day is unknown. Since `bug-child-before-its-parent.md`, every cell records deletions.
 
-**Test.** `replication/history-row-in-later-transaction-is-refused-after-move.sh`, `reused-parent-key-admits-stale-write.sh`, `TestRowMayNameADeletedParentUntilItsTenantLeaves`; `history-row-of-parent-deleted-before-move-is-refused.sh` is expected to fail.
+**Test.** `replication/history-row-in-later-transaction-is-refused-after-move.sh`, `reused-parent-key-admits-stale-write.sh`, `TestRowMayNameADeletedParentUntilItsTenantLeaves`, `history-row-of-parent-deleted-before-move-is-refused.sh`.

@@ -54,7 +54,7 @@ func TestWritesAtTheBoundaryAreRecorded(t *testing.T) {
 			f.requireBoundaryWrites(checkTenant1+"INSERT INTO fork VALUES (6, NULL, NULL)", "1 unowned {6}")
 			f.requireBoundaryWrites(checkTenant1+"UPDATE fork SET org_id = NULL WHERE id = 3", "1 unowned {3}")
 			f.requireBoundaryWrites("INSERT INTO upload VALUES (1, 'Fork', 1), (2, 'Note', 100), (3, 'Visitor', 1), (4, NULL, NULL)", "1 other_change {4}; 1 unowned {1}")
-			f.requireBoundaryWrites(checkTenant1+"INSERT INTO upload VALUES (5, 'Visitor', 1), (6, 'Note', 999)", "")
+			f.requireBoundaryWrites(checkTenant1+"INSERT INTO upload VALUES (5, 'Visitor', 1), (6, 'Note', 999)", "1 unowned {6}")
 			f.requireBoundaryWrites(checkTenant2+"INSERT INTO fork VALUES (7, NULL, NULL); INSERT INTO upload VALUES (7, 'Fork', 1)", "")
 
 			f.requireBoundaryWrites(checkTenant1+"UPDATE price SET amount = 12; INSERT INTO price VALUES (2, 1)", "1 own_change {1}; 1 own_change {2}")

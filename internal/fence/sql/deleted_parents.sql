@@ -67,13 +67,25 @@ END $$;
 -- The WHEN clause of a trigger function that records deleted keys. Both results are NULL if foreign keys tie all children to the table.
 CREATE OR REPLACE FUNCTION cellshift.create_deletion_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
 LANGUAGE plpgsql AS $$
+DECLARE
+    -- A cascade has already deleted the row's own parent, so its tenant can be unknown.
+    statements constant text := $sql$
+    FOUND := cellshift.record_deleted_keys(link_hashes) IS NULL;
+    FOUND := cellshift.store_deleted_keys(link_hashes, COALESCE(cellshift_tenant, cellshift.get_checked_tenant(), '')) IS NULL;$sql$;
+    binding record;
 BEGIN
-    IF bound -> 'link_enforced' @> 'false' AND bound ? 'link_hashes' THEN
+    IF (bound -> 'link_enforced' @> 'false' AND bound ? 'link_hashes') IS NOT TRUE THEN
+        RETURN;
+    ELSIF bound ?& '{chain, key_column_names}' AND NOT bound ? 'is_rebound' AND cellshift.has_event_triggers() THEN
+        -- Like the shortcut, whose lookup this uses, it passes single columns, so that tables share the function and its plans.
+        binding := cellshift.bind_link_hashes(root, bound);
+        function_name := cellshift.create_generated_function('record_deletion', 'cellshift_tenant text, ' || binding.parameters || salt, 'void', true,
+            format(E'\nDECLARE link_hashes bigint[] := %s;\nBEGIN%s\nEND', binding.link_hashes, statements));
+        branch := format(E'\n        WHEN CASE WHEN NEW.ctid IS NULL THEN %s(%s, %s) IS NULL END THEN false',
+            function_name, (cellshift.create_owner_lookup(root, bound, salt)).call, binding.arguments);
+    ELSE
         function_name := cellshift.create_guard_function('guard_deletion', bound, salt, 'link_hashes bigint[]; cellshift_tenant text;',
-            cellshift.render_handler(cellshift.render_statements(bound, 'link_hashes := @OLD.link_hashes@; cellshift_tenant := @OLD.owner@;'), 'NULL;')
-            || '    FOUND := cellshift.record_deleted_keys(link_hashes) IS NULL;'
-            -- A cascade has already deleted the row's own parent.
-            || ' FOUND := cellshift.store_deleted_keys(link_hashes, COALESCE(cellshift_tenant, cellshift.get_checked_tenant(), '''')) IS NULL;');
+            cellshift.render_handler(cellshift.render_statements(bound, 'link_hashes := @OLD.link_hashes@; cellshift_tenant := @OLD.owner@;'), 'NULL;') || statements);
         branch := cellshift.render_guard_call('NEW.ctid IS NULL', function_name, root);
     END IF;
 END $$;

@@ -64,7 +64,7 @@ $template$);
     END IF;
     IF bound -> 'templates' ? 'parent_digests' THEN
         -- The tenant can insert the parent in a later transaction, which a cutover must not separate from this one.
-        statements := statements || cellshift.render_statements(bound, $template$    IF new_owner IS NULL AND new_is_dangling AND cellshift.has_assignments() AND cellshift.get_checked_tenant() IS NOT NULL
+        statements := statements || cellshift.render_statements(bound, $template$    IF new_owner IS NULL AND new_is_dangling AND cellshift.has_assignments() AND cellshift.get_state(cellshift.get_checked_tenant()) = 'exporting'
         AND (TG_OP = 'INSERT' OR is_reparented) THEN needs_owner := @NEW.needs_owner@; END IF;
 $template$);
     END IF;

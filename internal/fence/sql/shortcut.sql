@@ -153,12 +153,11 @@ END$template$, cellshift.render_unchanged(binding.comparisons, ownership_columns
     arguments := binding.arguments;
 END $$;
 
--- Creates the function that reserves or releases a row's link values during an import.
-CREATE OR REPLACE FUNCTION cellshift.create_claim_check(root oid, bound jsonb, salt text, OUT call text, OUT function_name text)
-LANGUAGE plpgsql AS $$
+-- How a trigger function passes what the template link_hashes reads, and that template's expression in the called function.
+CREATE OR REPLACE FUNCTION cellshift.bind_link_hashes(root oid, bound jsonb, OUT parameters text, OUT arguments text, OUT link_hashes text)
+LANGUAGE plpgsql STABLE AS $$
 DECLARE
     binding record := cellshift.bind_image_columns(root, cellshift.get_array(bound, 'link_columns'), false);
-    link_enforced boolean[] := cellshift.get_array(bound, 'link_enforced');
     constant_operand record;
 BEGIN
     -- With the constants as parameters, tables with equal key types share the function.
@@ -167,12 +166,24 @@ BEGIN
         binding.arguments := format('%s, %L', binding.arguments, constant_operand.value ->> 'constant');
         binding.images := binding.images || jsonb_build_object(constant_operand.value::text, constant_operand.name);
     END LOOP;
+    parameters := binding.parameters;
+    arguments := binding.arguments;
+    link_hashes := cellshift.render_template(bound, 'link_hashes', NULL, binding.images);
+END $$;
+
+-- Creates the function that reserves or releases a row's link values during an import.
+CREATE OR REPLACE FUNCTION cellshift.create_claim_check(root oid, bound jsonb, salt text, OUT call text, OUT function_name text)
+LANGUAGE plpgsql AS $$
+DECLARE
+    binding record := cellshift.bind_link_hashes(root, bound);
+    link_enforced boolean[] := cellshift.get_array(bound, 'link_enforced');
+BEGIN
     function_name := cellshift.create_generated_function('check_claims', 'root oid, ' || binding.parameters || salt, 'boolean', true, format($template$
 DECLARE
     hashes bigint[] := %s;
 BEGIN
     RETURN %s IS NOT NULL;
-END$template$, cellshift.render_template(bound, 'link_hashes', NULL, binding.images), CASE link_enforced
+END$template$, binding.link_hashes, CASE link_enforced
         WHEN '{true}' THEN 'hashes[1] IS NULL OR cellshift.reserve_key(root, hashes[1], hashes[2])'
         ELSE format($sql$cellshift.guard_claims(root, NULL, NULL, %L, CASE TG_OP WHEN 'DELETE' THEN hashes END, CASE TG_OP WHEN 'INSERT' THEN hashes END, NULL)$sql$, link_enforced) END));
     call := format('%s(%L, %s)', function_name, root, binding.arguments);

@@ -6,7 +6,9 @@ start_cluster
 create_fixture
 run_on_cells "CREATE TABLE upload(id bigint PRIMARY KEY, proj bigint NOT NULL)"
 register_cells 'public.upload: {parent: {column: proj, table: public.proj}}'
+run_on_router "DELETE FROM proj WHERE id = 2" || exit
 start_ready_move
+run_on_router "INSERT INTO upload VALUES (2, 2)" || exit # The row of a deleted parent must not delay the cutover.
 insert_parent() { run_on_router "INSERT INTO proj(id, org, path) VALUES (10, 1, 'd')" || exit; }
 run_on_router "INSERT INTO upload VALUES (1, 10)" || exit
 [ "${CONTROL:-}" != 1 ] || insert_parent

@@ -58,7 +58,7 @@ BEGIN
         IF old_is_dangling AND old_owner IS NULL AND cellshift.has_replaced_keys(ARRAY[CASE WHEN (((OLD."kind" = 'Plain'::pg_catalog.text)) AND CASE WHEN OLD."subject"::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN OLD."subject"::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN OLD."subject"::pg_catalog.text::bigint END END IS NOT NULL) THEN cellshift.get_key_digest('"public"."plain_column""id"' || (CASE WHEN OLD."subject"::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN OLD."subject"::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN OLD."subject"::pg_catalog.text::bigint END END)::bigint::text) END], new_owner) THEN old_owner := new_owner; old_is_dangling := false; END IF;
         IF old_links <> new_links THEN FOUND := cellshift.record_deleted_keys(cellshift.combine_with_tenant(NULL, old_owner)) IS NULL; END IF;
     END IF;
-    IF new_owner IS NULL AND new_is_dangling AND cellshift.has_assignments() AND cellshift.get_checked_tenant() IS NOT NULL
+    IF new_owner IS NULL AND new_is_dangling AND cellshift.has_assignments() AND cellshift.get_state(cellshift.get_checked_tenant()) = 'exporting'
         AND (TG_OP = 'INSERT' OR is_reparented) THEN needs_owner := true; END IF;
     IF cellshift.has_import() THEN
         old_hashes := NULL;
