@@ -130,7 +130,32 @@ func (move Move) CreatePlan(ctx context.Context) (Plan, error) {
 			return Plan{}, err
 		}
 	}
+	for _, actual := range targetDefinitions {
+		if !slices.Contains(plan.Names, actual.Name) {
+			if err := move.addDropStatement(ctx, &plan, actual); err != nil {
+				return Plan{}, err
+			}
+		}
+	}
 	return plan, nil
+}
+
+// addDropStatement drops a sequence that only the target has, if the tenant's departure has exhausted it there. The tenant has dropped it since.
+func (move Move) addDropStatement(ctx context.Context, plan *Plan, actual definition) error {
+	var isDropped, isExhausted bool
+	// A sequence that has become a column's is no longer among the definitions.
+	err := move.Source.QueryRow(ctx, "SELECT to_regclass($1) IS NULL", actual.Name).Scan(&isDropped)
+	if err == nil && isDropped {
+		err = move.Target.QueryRow(ctx, `SELECT CASE WHEN pg_has_role($2::name, 'USAGE') THEN pg_sequence_last_value($1::text::regclass) = cellshift.get_sequence_limit($1::text) END IS TRUE`,
+			actual.Name, actual.Owner).Scan(&isExhausted)
+	}
+	if err != nil {
+		return fmt.Errorf("check whether sequence %s is obsolete: %w", actual.Name, err)
+	}
+	if isExhausted {
+		plan.Statements = append(plan.Statements, "DROP SEQUENCE "+actual.Name)
+	}
+	return nil
 }
 
 // addStatements adds a question instead if the target's role cannot run them.

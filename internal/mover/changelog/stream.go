@@ -43,14 +43,27 @@ func (reader *batchingReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// batchingConn lies below TLS, whose reads return one message each even if the socket has more.
+type batchingConn struct {
+	net.Conn
+	input io.Reader
+}
+
+func (conn batchingConn) Read(buffer []byte) (int, error) { return conn.input.Read(buffer) }
+
 func startStream(ctx context.Context, dsn domain.DSN, access pg.SlotAccess, slotName string, isUrgent func() bool) (*stream, error) {
 	config, err := pg.ParseConfig(dsn)
 	if err != nil {
 		return nil, err
 	}
 	config.RuntimeParams["replication"] = "database"
-	config.BuildFrontend = func(input io.Reader, output io.Writer) *pgproto3.Frontend {
-		return pgproto3.NewFrontend(bufio.NewReaderSize(&batchingReader{source: input, isUrgent: isUrgent}, 256<<10), output)
+	dialSocket := config.DialFunc
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := dialSocket(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return batchingConn{socket, bufio.NewReaderSize(&batchingReader{source: socket, isUrgent: isUrgent}, 256<<10)}, nil
 	}
 	conn, err := access.OpenSession(ctx, &config.Config)
 	if err != nil {

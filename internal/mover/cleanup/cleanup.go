@@ -29,7 +29,7 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// deletedChunkBytes is less than a copy's chunk, because one DELETE cannot be paced, and writes several times its rows' size in WAL.
+// deletedChunkBytes is less than a copy's chunk, because one DELETE writes several times its rows' size in WAL.
 const deletedChunkBytes = chunk.DefaultChunkBytes / 4
 
 // Purge is one run of a deletion. A new run resumes an interrupted one, since the
@@ -203,11 +203,12 @@ func (purge Purge) deleteLevel(ctx context.Context, level []*tenancy.Table) erro
 		})
 		for _, keyRange := range ranges {
 			getDeleteSQL := func(resultSQL string) string {
+				pacingSQL := purge.Throttle.GetPacingSQL(table.OID, transfer.Alias)
 				if isCyclic {
-					return side.GetDeleteSQL(side.GetRangeSQL(keyRange), resultSQL)
+					return side.GetDeleteSQL(side.GetRangeSQL(keyRange)+" AND "+pacingSQL, resultSQL)
 				}
-				return pg.FormatSQL("WITH deleted AS (DELETE @range@ RETURNING @alias@.*) SELECT @result@ FROM deleted @alias@", pg.Operands{
-					"range": side.GetRangeSQL(keyRange), "alias": transfer.Alias, "result": resultSQL,
+				return pg.FormatSQL("WITH deleted AS (DELETE @range@ RETURNING @alias@.*, @pacing@ AS cellshift_is_paced) SELECT @result@ FROM deleted @alias@", pg.Operands{
+					"range": side.GetRangeSQL(keyRange), "alias": transfer.Alias, "result": resultSQL, "pacing": pacingSQL,
 				})
 			}
 			if err := streams.Acquire(ctx); err != nil {

@@ -164,7 +164,8 @@ func (run auditedRun) CompareBatches(ctx context.Context, batches []chunk.Batch,
 		}
 		// The target's write sessions stay free for the differences that are recorded during a listing.
 		snapshots := copyaudit.Snapshots{HasWaitingSubtrees: pair.hasWaitingSubtrees, Pair: verify.Pair{
-			Source: verify.View{Pool: run.source.Reads, Snapshot: pair.source.ID}, Target: verify.View{Pool: run.target.Reads, Snapshot: pair.target.ID},
+			Source: verify.View{Pool: run.source.Reads, Snapshot: pair.source.ID, GetPacingSQL: run.throttle.GetPacingSQL},
+			Target: verify.View{Pool: run.target.Reads, Snapshot: pair.target.ID, GetPacingSQL: run.throttle.GetPacingSQL},
 		}}
 		takeBatch := func() (batch chunk.Batch) {
 			if len(batches) > 0 {

@@ -159,6 +159,9 @@ func (table *Table) recheckDeferrableIndexes(ctx context.Context, target *pgx.Co
 		if err == nil && !isExclusive {
 			err = table.waitForWriters(ctx, target)
 		}
+		if err == nil && !isExclusive {
+			err = table.waitForOtherImports(ctx, target)
+		}
 		if err != nil {
 			return fmt.Errorf("check deferrable constraint %s: %w", index.Name, err)
 		}
@@ -194,6 +197,9 @@ func (table *Table) hasOnlyImportedParents(ctx context.Context, target *pgx.Conn
 // writerTimeout ends a wait for a neighbour that is itself waiting for the staged rows.
 const writerTimeout = 2 * time.Second
 
+// importTimeout exceeds writerTimeout, for which the other import can be waiting.
+const importTimeout = 10 * time.Second
+
 func (table *Table) waitForWriters(ctx context.Context, target *pgx.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, writerTimeout)
 	defer cancel()
@@ -201,6 +207,17 @@ func (table *Table) waitForWriters(ctx context.Context, target *pgx.Conn) error 
 	err := fence.WaitForTableWriters(ctx, target, table.Target.OID, func(description string) { writer = description })
 	if writer != "" && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("a transaction on the target has been writing to %s for more than %s: %s", table.GetName(), writerTimeout, writer)
+	}
+	return err
+}
+
+// waitForOtherImports has a timeout, because two transfers can lock two tables in opposite orders.
+func (table *Table) waitForOtherImports(ctx context.Context, target *pgx.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, importTimeout)
+	defer cancel()
+	err := fence.LockDeferrableConstraints(ctx, target, table.Target.OID, table.Target.Tenant)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("timeout of the wait for another move's transaction that has written to %s", table.GetName())
 	}
 	return err
 }

@@ -36,7 +36,7 @@ func (applier *Applier) CopyCreatedRows(ctx context.Context, table *Table, creat
 			return isPresent
 		})
 		if err == nil && len(present) > 0 {
-			err = applier.requireEqualRows(ctx, table, present)
+			err = applier.acceptPresentRows(ctx, table, target.Key, present)
 		}
 		if err == nil && len(missing) > 0 {
 			err = applier.insertCreatedRows(ctx, table, missing)
@@ -81,9 +81,9 @@ func (applier *Applier) insertRowsWithoutCollision(ctx context.Context, table *T
 	return slices.Concat(colliding, others), err
 }
 
-// requireEqualRows fails if the target has a row of its own, with other values, for one of the keys of created rows.
+// requireEqualRows fails if the target has a row of its own, with other values, whose keyColumns have one of keys.
 // It ignores the columns that a reference's `compare` omits.
-func (applier *Applier) requireEqualRows(ctx context.Context, table *Table, keys []changelog.Key) error {
+func (applier *Applier) requireEqualRows(ctx context.Context, table *Table, keyColumns []tenancy.Column, keys []changelog.Key) error {
 	if !table.Source.KeyIsUnique {
 		return nil
 	}
@@ -92,7 +92,7 @@ func (applier *Applier) requireEqualRows(ctx context.Context, table *Table, keys
 	})
 	getDigestsSQL := func(side Side, predicate string) string {
 		return fmt.Sprintf("SELECT encode(sha256(convert_to(ROW(%s)::text, 'SQL_ASCII')), 'hex') || %s %s",
-			JoinColumns(columns, side.GetValueSQL), side.GetKeySQL(side.Key), side.getFromSQL(side.getKeyPredicate(side.Key, keys)+" AND "+predicate))
+			JoinColumns(columns, side.GetValueSQL), side.GetKeySQL(keyColumns), side.getFromSQL(side.getKeyPredicate(keyColumns, keys)+" AND "+predicate))
 	}
 	stored, err := queryKeys(ctx, applier.Target, getDigestsSQL(table.Target, "NOT "+table.Target.getCopiedPredicate(Alias)))
 	if err != nil || len(stored) == 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -24,6 +25,8 @@ type reference struct {
 	isRequired bool
 	// isSkipped selects the keys for which link yields no tenant, instead of those of the tenant's parents.
 	isSkipped bool
+	// acceptedKeys ends a cycle of present rows within one call of SettleReferences.
+	acceptedKeys map[changelog.Key]bool
 }
 
 func (catalog *Catalog) addReferences(table *Table) {
@@ -88,14 +91,19 @@ func (reference *reference) getMatchSQL(columns []tenancy.Column, keySQL string)
 // CheckRangeReferences does for rows that are already on the target what a transfer does
 // for those it writes: it records the shared rows that they need and the target lacks.
 func (applier *Applier) CheckRangeReferences(ctx context.Context, table *Table, keyRange Range) error {
-	if !slices.ContainsFunc(table.references, func(reference *reference) bool { return reference.link == nil }) {
+	if !table.referencesSharedTable() {
 		return nil
 	}
+	return applier.checkSharedReferences(ctx, table, table.Source.GetRangeSQL(keyRange))
+}
+
+// checkSharedReferences is CheckRangeReferences for the source's rows of sourceSQL.
+func (applier *Applier) checkSharedReferences(ctx context.Context, table *Table, sourceSQL string) error {
 	values := make([][]string, len(table.references))
 	err := applier.Source.Use(ctx, func(conn *pgx.Conn) (err error) {
 		for index, reference := range table.references {
 			if reference.link == nil && err == nil {
-				rows, _ := conn.Query(ctx, reference.getValuesSQL(table.Source.GetRangeSQL(keyRange)), pgx.QueryExecModeExec)
+				rows, _ := conn.Query(ctx, reference.getValuesSQL(sourceSQL), pgx.QueryExecModeExec)
 				values[index], err = pgx.CollectRows(rows, pgx.RowTo[string])
 			}
 		}
@@ -122,6 +130,8 @@ func (reference *reference) getCheckStatement(values []string) checkStatement {
 		lockClause = ""
 		isUsable, needsAction = "coalesce("+parent.getImportedPredicate()+", false)", "bool_or(NOT is_usable) OR EXISTS (TABLE detached)"
 		edgeRecords = ", absent AS (" + parent.getEdgeRecordSQL(reference.getColumnName(), "referenced d WHERE is_usable IS NULL", true) + ")"
+	} else if reference.parent.referencesSharedTable() {
+		isUsable = "CASE WHEN NOT " + parent.getOtherImportPredicate() + " THEN true END"
 	}
 	return checkStatement{
 		withSQL: fmt.Sprintf(`WITH referenced AS MATERIALIZED (SELECT k.key, (SELECT %s %s LIMIT 1%s) AS is_usable FROM unnest(%s::text[]) k(key)), detached AS (%s RETURNING key)%s `,

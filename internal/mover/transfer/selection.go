@@ -227,8 +227,12 @@ func (side Side) getImportedPredicate() string {
 
 // getCopiedPredicate is true for a shared row, called alias, that the tenant's import has copied without an assignment.
 func (side Side) getCopiedPredicate(alias string) string {
-	return fmt.Sprintf("EXISTS (SELECT FROM cellshift.imported_shared_row i WHERE %s AND i.key = ARRAY[%s]::text[])", side.getLedgerPredicate("i"),
-		JoinColumns(side.Key, func(column tenancy.Column) string { return alias + "." + column.Quote() + "::text" }))
+	return fmt.Sprintf("EXISTS (SELECT FROM cellshift.imported_shared_row i WHERE %s AND i.key = %s)", side.getLedgerPredicate("i"), side.getLedgerKeySQL(alias))
+}
+
+// getLedgerKeySQL returns the key of the row called alias, as cellshift.imported_shared_row has it.
+func (side Side) getLedgerKeySQL(alias string) string {
+	return "ARRAY[" + JoinColumns(side.Key, func(column tenancy.Column) string { return alias + "." + column.Quote() + "::text" }) + "]::text[]"
 }
 
 // getLedgerPredicate selects the table's rows in a cellshift table with tenant and relation columns.

@@ -126,6 +126,9 @@ func (applier *Applier) AreReferencesSettled() bool { return applier.referencesA
 // SettleReferences copies the shared rows that imported rows reference and the target
 // lacks. It returns a description of a referenced row that is still missing, or "".
 func (applier *Applier) SettleReferences(ctx context.Context) (missing string, err error) {
+	for _, reference := range applier.Catalog.references {
+		reference.acceptedKeys = map[changelog.Key]bool{}
+	}
 	// Copied shared rows can reference further ones.
 	for !applier.referencesAreSettled.Swap(true) {
 		groups := map[string][]*reference{}
@@ -136,6 +139,7 @@ func (applier *Applier) SettleReferences(ctx context.Context) (missing string, e
 		for name, group := range groups {
 			missingKeys, err := applier.settleReferenceGroup(ctx, group)
 			if err != nil {
+				applier.referencesAreSettled.Store(false)
 				return "", fmt.Errorf("settle references to %s: %w", name, err)
 			}
 			if len(missingKeys) > 0 {
@@ -156,8 +160,20 @@ func (applier *Applier) settleReferenceGroup(ctx context.Context, group []*refer
 	table := first.parent
 	pendingSQL := fmt.Sprintf("FROM cellshift.detached_parent d WHERE %s AND d.parent_column = %s", table.Target.getLedgerPredicate("d"), pg.QuoteLiteral(first.getColumnName()))
 	isAbsent := "NOT EXISTS (SELECT " + table.Target.getFromSQL(first.getMatchSQL(first.parentColumns, "d.key")) + ")"
-	pending, err := queryKeys(ctx, applier.Target, "SELECT DISTINCT d.key::text[] "+pendingSQL+" AND "+isAbsent)
-	if err != nil || len(pending) == 0 {
+	// One snapshot divides the records, so that a row which appears meanwhile is in one of the parts.
+	records, err := queryKeys(ctx, applier.Target, "SELECT DISTINCT ("+isAbsent+")::text || d.key::text[] "+pendingSQL)
+	if err != nil {
+		return nil, err
+	}
+	var pending, present []changelog.Key
+	for _, record := range records {
+		if values := record.GetValues(); values[0] == "true" {
+			pending = append(pending, changelog.NewKey(values[1:]...))
+		} else {
+			present = append(present, changelog.NewKey(values[1:]...))
+		}
+	}
+	if err := applier.settlePresentKeys(ctx, first, pendingSQL+" AND NOT "+isAbsent, present); err != nil || len(pending) == 0 {
 		return nil, err
 	}
 	for page := range slices.Chunk(pending, sharedPageSize) {
@@ -173,7 +189,7 @@ func (applier *Applier) settleReferenceGroup(ctx context.Context, group []*refer
 	}
 	// Only keys that this call has tried to copy are settled; a concurrent chunk may add others.
 	err = applier.UseTarget(ctx, func(conn *pgx.Conn) error {
-		attempted := fmt.Sprintf(" AND d.key::text[] IN (SELECT %s FROM %s)", table.Target.GetKeySQL(first.parentColumns), GetKeyRelationSQL(first.parentColumns, pending))
+		attempted := first.getRecordRestriction(pending)
 		deferSQL := ""
 		if slices.ContainsFunc(group, func(reference *reference) bool { return !reference.isRequired }) {
 			deferSQL = first.getDeferSQL(pendingSQL+attempted+" AND "+isAbsent) + ";"
@@ -203,6 +219,9 @@ func (applier *Applier) insertSharedRows(ctx context.Context, table *Table, colu
 		if queryErr == nil && len(present) > 0 {
 			remaining := slices.DeleteFunc(slices.Clone(values), func(key changelog.Key) bool { return slices.Contains(present, key) })
 			if len(remaining) < len(values) {
+				if err := applier.acceptPresentRows(ctx, table, columns, present); err != nil {
+					return err
+				}
 				return applier.insertSharedRows(ctx, table, columns, remaining)
 			}
 		}

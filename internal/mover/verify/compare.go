@@ -24,6 +24,8 @@ import (
 type View struct {
 	Pool     *pg.Pool
 	Snapshot pg.SnapshotID
+	// GetPacingSQL, if not nil, is the method of throttle.Throttle with which CompareRanges limits its rate.
+	GetPacingSQL func(tableOID uint32, alias string) string
 }
 
 // Pair is a source snapshot and the target snapshot taken right after its round.
@@ -45,8 +47,8 @@ func (pair Pair) CompareRanges(ctx context.Context, ranges []transfer.TableRange
 	var sourceScript, targetScript strings.Builder
 	for _, selected := range ranges {
 		table := selected.Table
-		sourceScript.WriteString(pair.Source.getChecksumSQL(getHashSQL(table, table.Source), table.Source.GetRangeSQL(selected.Range)))
-		targetScript.WriteString(pair.Target.getChecksumSQL(getHashSQL(table, table.Target), table.Target.GetRangeSQL(selected.Range)))
+		sourceScript.WriteString(pair.Source.getChecksumSQL(getHashSQL(table, table.Source), table.Source, selected.Range))
+		targetScript.WriteString(pair.Target.getChecksumSQL(getHashSQL(table, table.Target), table.Target, selected.Range))
 	}
 	var source, target []string
 	group, ctx := errgroup.WithContext(ctx)
@@ -62,8 +64,12 @@ func (pair Pair) CompareRanges(ctx context.Context, ranges []transfer.TableRange
 }
 
 // getChecksumSQL returns a whole transaction, so that a script holds no table's lock while it waits for the next.
-func (view View) getChecksumSQL(hashSQL, fromSQL string) string {
-	return fmt.Sprintf("%sSELECT concat(count(*), '/', sum(%s)) %s;COMMIT;", view.Snapshot.GetBeginSQL(), hashSQL, fromSQL)
+func (view View) getChecksumSQL(hashSQL string, side transfer.Side, keyRange transfer.Range) string {
+	countedSQL := "*"
+	if view.GetPacingSQL != nil {
+		countedSQL = view.GetPacingSQL(side.OID, transfer.Alias)
+	}
+	return fmt.Sprintf("%sSELECT concat(count(%s), '/', sum(%s)) %s;COMMIT;", view.Snapshot.GetBeginSQL(), countedSQL, hashSQL, side.GetRangeSQL(keyRange))
 }
 
 func (view View) computeChecksums(ctx context.Context, script string) (checksums []string, err error) {
