@@ -30,6 +30,7 @@ const (
 	// IS TRUE selects one scan of each catalog, not one lookup per table.
 	detailVersionsSQL = `SELECT xmin FROM pg_attribute WHERE attnum > 0 AND (attrelid IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_trigger WHERE NOT tgisinternal AND (tgrelid IN (SELECT oid FROM relations)) IS TRUE
+		UNION ALL SELECT xmin FROM pg_rewrite WHERE ev_enabled IN ('A', 'R') AND (ev_class IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_index WHERE (indisunique OR indisexclusion) AND (indrelid IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_constraint WHERE (conrelid IN (SELECT oid FROM relations)) IS TRUE
 		UNION ALL SELECT xmin FROM pg_inherits WHERE (inhrelid IN (SELECT oid FROM relations)) IS TRUE`

@@ -36,7 +36,9 @@ const TenantPlaceholder = "{tenant}"
 const wildcard = "*"
 
 // IsStandaloneSequenceSQL is a condition on a row of pg_sequence. OWNED BY does not count, since it only ties a sequence's lifetime to a table.
-const IsStandaloneSequenceSQL = `NOT EXISTS (SELECT FROM pg_catalog.pg_depend
+// Nor does the default of a view or of a temporary table.
+const IsStandaloneSequenceSQL = `NOT EXISTS (SELECT FROM pg_catalog.pg_depend JOIN pg_catalog.pg_attrdef ON pg_attrdef.oid = objid
+			JOIN pg_catalog.pg_class caller ON caller.oid = adrelid AND caller.relpersistence <> 't' AND caller.relkind <> 'v'
 		WHERE refclassid = 'pg_catalog.pg_class'::pg_catalog.regclass AND refobjid = seqrelid AND classid = 'pg_catalog.pg_attrdef'::pg_catalog.regclass)
 	AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_class'::pg_catalog.regclass AND objid = seqrelid AND deptype IN ('i', 'e'))`
 

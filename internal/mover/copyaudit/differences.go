@@ -135,7 +135,22 @@ func (audit *Audit) recordListing(ctx context.Context, table *transfer.Table, sn
 	return nil
 }
 
-// storePage keeps the first image of the rows in a repeated audit, and an event since the first one explains nothing.
+// archiveRecords frees the page's keys for a new image, by giving their records another digest. A record that is unexplained
+// and undecided stays, because it fails the audit, and so no repair follows.
+func (audit *Audit) archiveRecords(ctx context.Context, conn *pgx.Conn, page *differencePage) error {
+	lease := audit.Applier.Lease
+	_, err := conn.Exec(ctx, `UPDATE cellshift.copy_audit_difference stored SET key_digest = sha256(key_digest || uuid_send(gen_random_uuid())), request = -1,
+			restore_state = CASE restore_state WHEN 'restored' THEN restore_state ELSE 'superseded' END,
+			restore_reason = CASE WHEN restore_state IN ('restored', 'superseded') THEN restore_reason ELSE 'another record has later rows with this key' END
+		FROM (SELECT key, array_agg(image) FROM (`+page.table.GetImportedRowsSQL(page.keys)+`) images(key, image) GROUP BY key) latest(key, old_rows)
+		WHERE tenant = $1::text AND epoch = $2::bigint AND relation = $3::text AND key_digest = sha256(convert_to(latest.key::text, 'SQL_ASCII'))
+			AND (is_explained OR restore_state IN ('restored', 'superseded'))
+			AND (restore_state = 'restored' AND $4::boolean OR NOT (stored.old_rows @> latest.old_rows AND stored.old_rows <@ latest.old_rows))`,
+		pgx.QueryExecModeExec, lease.Tenant, lease.Epoch, page.table.GetName(), page.table.Source.KeyIsUnique)
+	return err
+}
+
+// storePage keeps the first image of an unexplained difference in a repeated audit, and an event since the first one explains nothing.
 func (audit *Audit) storePage(ctx context.Context, snapshot pg.SnapshotID, page *differencePage) error {
 	lease := audit.Applier.Lease
 	beginSQL := "BEGIN;"
@@ -146,6 +161,9 @@ func (audit *Audit) storePage(ctx context.Context, snapshot pg.SnapshotID, page 
 	var byteCount int64
 	err := audit.Applier.Target.Use(ctx, func(conn *pgx.Conn) error {
 		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: beginSQL}, func(pgx.Tx) error {
+			if err := audit.archiveRecords(ctx, conn, page); err != nil {
+				return err
+			}
 			return conn.QueryRow(ctx, `WITH written AS (
 					INSERT INTO cellshift.copy_audit_difference AS stored (tenant, epoch, relation, request, description, is_explained, is_missing, key_digest, key, old_rows, old_layout)
 					SELECT $1::text, $2::bigint, $3::text, $4::bigint, $5::text, $6::boolean, $7::boolean, key_digest, key, old_rows, `+page.table.Target.GetLayoutSQL()+`

@@ -95,6 +95,12 @@ func findUnsupported(ctx context.Context, q pg.Querier, name domain.CellName, sc
 	return problems, nil
 }
 
+// HasReplicaTriggers reports whether a trigger or a rule of the application fires for a mover's writes to the cell of querier.
+func HasReplicaTriggers(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) (hasTriggers bool, err error) {
+	err = querier.QueryRow(ctx, "SELECT EXISTS ("+replicaTriggersSQL+") OR EXISTS ("+replicaRulesSQL+")", listMovedOIDs(schema)).Scan(&hasTriggers)
+	return hasTriggers, err
+}
+
 func listMovedOIDs(schema *tenancy.Schema) []uint32 {
 	var oids []uint32
 	for _, table := range listTables(schema, tenancy.KindOwned, tenancy.KindShared) {

@@ -84,12 +84,16 @@ func (run *run) startReplication(ctx context.Context) error {
 	if err := run.prepareCopyAudit(ctx, ledgerID); err != nil {
 		return err
 	}
+	signatureSuffix, err := run.voidVerificationUnderReplicaTriggers(ctx)
+	if err != nil {
+		return err
+	}
 	run.signatures = map[string]chunk.Signature{}
 	options := chunk.LoadOptions{
 		ChunkBytes: run.ChunkBytes, HasRetainedRows: hasRetainedRows,
 		SourceCollation: source.Catalog.Collation, TargetCollation: target.Catalog.Collation, EstimatedRows: run.estimatedRows,
 		GetSignature: func(table *transfer.Table) chunk.Signature {
-			run.signatures[table.GetName()] = getSignature(table, source, target, ledgerID, run.specification)
+			run.signatures[table.GetName()] = getSignature(table, source, target, ledgerID, run.specification) + signatureSuffix
 			return run.signatures[table.GetName()]
 		},
 	}
