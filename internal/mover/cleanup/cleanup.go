@@ -22,6 +22,7 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/closure"
+	"github.com/cellshift/cellshift/internal/mover/preflight"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -240,6 +241,10 @@ func (purge Purge) runDelete(ctx context.Context, table *tenancy.Table, getDelet
 		var violations []closure.Violation
 		rowCount, violations, err = purge.getReferrers().DeleteUnreferenced(ctx, conn, table, getDeleteSQL)
 		if err != nil {
+			return err
+		}
+		// The deletion's lock has excluded a change of the triggers, and a failure rolls their effects back.
+		if err := preflight.CheckDeletionTriggers(ctx, conn, table); err != nil {
 			return err
 		}
 		if err := purge.checkMigrationWrites(ctx, conn); err != nil {

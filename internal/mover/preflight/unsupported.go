@@ -17,7 +17,10 @@ const (
 	largeObjectColumnsSQL = `
 		WITH RECURSIVE reference_type(oid) AS (
 			SELECT 'oid'::regtype::oid
-			UNION SELECT t.oid FROM pg_type t JOIN reference_type r ON r.oid IN (t.typbasetype, t.typelem) WHERE t.typtype = 'd' OR t.typcategory = 'A'
+			UNION SELECT container FROM reference_type r JOIN (
+				SELECT oid, unnest(ARRAY[typbasetype, typelem]) FROM pg_type WHERE typtype = 'd' OR typcategory = 'A'
+				UNION ALL SELECT t.oid, atttypid FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE attrelid >= 16384 AND attnum > 0
+			) containment(container, part) ON part = r.oid
 		)
 		SELECT attrelid::regclass::text, quote_ident(attname) FROM pg_attribute
 		WHERE attrelid = ANY ($1::oid[]) AND attnum > 0 AND NOT attisdropped AND atttypid = ANY (ARRAY(SELECT oid FROM reference_type))`
@@ -99,6 +102,17 @@ func findUnsupported(ctx context.Context, q pg.Querier, name domain.CellName, sc
 func HasReplicaTriggers(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) (hasTriggers bool, err error) {
 	err = querier.QueryRow(ctx, "SELECT EXISTS ("+replicaTriggersSQL+") OR EXISTS ("+replicaRulesSQL+")", listMovedOIDs(schema)).Scan(&hasTriggers)
 	return hasTriggers, err
+}
+
+// CheckDeletionTriggers fails if a trigger or a rule of the application fires for a mover's deletions from table.
+func CheckDeletionTriggers(ctx context.Context, querier pg.Querier, table *tenancy.Table) error {
+	var name string
+	err := querier.QueryRow(ctx, "SELECT coalesce(min(name), '') FROM ("+replicaTriggersSQL+" AND tgtype & 8 <> 0 UNION ALL "+replicaRulesSQL+" AND ev_type = '4') firing(relation, name)",
+		[]uint32{table.OID}).Scan(&name)
+	if err == nil && name != "" {
+		return fmt.Errorf("trigger or rule %s is enabled for replica sessions, so it would fire for rows that the tenant still has: run ALTER TABLE ... ENABLE TRIGGER or ENABLE RULE, which restores the default firing mode", name)
+	}
+	return err
 }
 
 func listMovedOIDs(schema *tenancy.Schema) []uint32 {
