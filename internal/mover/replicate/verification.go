@@ -216,6 +216,10 @@ func (run *run) repairChunk(ctx context.Context, pair verify.Pair, chunk *chunk.
 	run.hasRepaired.Store(true)
 	run.Logger.Warn("verification found differences; repairing", "keys", repairs.Count, "first", first)
 	if count := run.tracker.MarkRepaired(chunk); count > maxMismatches {
+		// After DDL that changes a table's logged key, the repairs can be exhausted before the periodic catalog check ends the run.
+		if err := (auditedRun{run}).CheckCatalogs(ctx); err != nil {
+			return err
+		}
 		return fmt.Errorf("%w: verification failed again after %d repairs: %s", transfer.ErrUnmovable, maxMismatches, first)
 	}
 	return nil
