@@ -15,6 +15,8 @@
 
 **Wrong first try.** The lookup requires that no filter of its plan names the searched value. Its own selection of NULL patterns was such a filter, so correct indexes were refused.
 
+**Two faults of this fix,** found by its tester. The JSON key `'current_role'` counted as the keyword, so constants and comments are now removed first (`word-in-index-function-prevents-move`). And a value that 4 million rows shared made each round too slow for a cutover, without a remedy in the status (`index-lookup-of-frequent-value-prevents-cutover`). A round's lookup now ends after 500,000 entries, and the cutover asks for `ALTER FUNCTION ... SET`, even if the entries are right.
+
 **Cost.** Only for tables with such an index: five evaluations of each row before the cutover, again after a mover's restart, and four more round trips beside the final round.
 
 **What remains.** A dependency that neither a variant nor the source shows, such as a C function that reads its own parameter. Nothing can decide that for arbitrary code.

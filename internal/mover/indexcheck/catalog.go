@@ -16,6 +16,7 @@ const unnamedDependency = "the session's state"
 
 // applicationIndexesSQL lists the indexes of the tables in $1, and of their partitions, that use a function or an operator of the application.
 // A function counts as called by each one whose source has its name before a parenthesis. $2 is unnamedDependency.
+// code is a source without its string constants and comments.
 const applicationIndexesSQL = `
 	WITH RECURSIVE calls(index_oid, caller_settings, function_oid) AS (
 		SELECT d.objid, p.proconfig, p.oid FROM pg_depend d LEFT JOIN pg_operator o ON d.refclassid = 'pg_operator'::regclass AND o.oid = d.refobjid
@@ -28,11 +29,14 @@ const applicationIndexesSQL = `
 			AND NOT EXISTS (SELECT FROM pg_depend e WHERE e.classid = 'pg_proc'::regclass AND e.objid = callee.oid AND e.deptype = 'e')),
 	sources AS MATERIALIZED (SELECT index_oid, p.oid, p.xmin::text AS version, caller_settings || p.proconfig AS settings, coalesce(pg_get_function_sqlbody(p.oid), p.prosrc) AS source
 		FROM calls JOIN pg_proc p ON p.oid = function_oid),
-	dependencies AS MATERIALIZED (SELECT index_oid, name FROM sources, LATERAL (
+	dependencies AS MATERIALIZED (SELECT index_oid, name FROM sources,
+		regexp_replace(source, $$'[^']*'|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/$$, ' ', 'g') code, LATERAL (
 			SELECT coalesce(argument[1], $2) FROM regexp_matches(source, '\mcurrent_setting"?\s*\((?:\s*''([\w.]+)''(?:::text)?\s*[,)])?', 'gi') argument
-			UNION ALL SELECT name FROM (VALUES ($2, '\m(pg_settings|current_user|session_user|current_role)\M'), ('search_path', '\mcurrent_schemas?\M'),
-				('lc_time', 'TM(mon|day|dy)'), ('lc_monetary', '(::|\mAS)\s*money\M'), ('lc_numeric', '\mto_(char|number)\M.*[09][GD][09]')) known(name, pattern) WHERE source ~* pattern
-			UNION ALL SELECT 'search_path' FROM regexp_matches(source, '(?<![.\w])(\w+)\s*\(', 'g') word
+			UNION ALL SELECT name FROM (VALUES ($2, '\m(pg_settings|current_user|session_user|current_role)\M(?!")'), ('search_path', '\mcurrent_schemas?\M'),
+				('lc_monetary', '(::|\mAS)\s*money\M')) known(name, pattern)
+			WHERE CASE WHEN code ~* '\mEXECUTE\M' THEN source ELSE code END ~* pattern
+			UNION ALL SELECT name FROM (VALUES ('lc_time', '\mto_(char|date|timestamp)\M.*TM(mon|day|dy)'), ('lc_numeric', '\mto_(char|number)\M.*[09][GD][09]')) known(name, pattern) WHERE source ~* pattern
+			UNION ALL SELECT 'search_path' FROM regexp_matches(code, '(?<![.\w])(\w+)\s*\(', 'g') word
 			WHERE (SELECT count(DISTINCT pronamespace) > 1 FROM pg_proc WHERE proname = lower(word[1])::name AND oid >= 16384)) found(name)
 		WHERE NOT EXISTS (SELECT FROM unnest(settings) setting WHERE lower(split_part(setting, '=', 1)) = lower(name)))
 	SELECT i.indexrelid::regclass::text, c.relname::text, i.indrelid, root::oid, i.indrelid::regclass::text, coalesce(pg_get_expr(i.indpred, i.indrelid), 'true'),

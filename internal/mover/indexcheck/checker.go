@@ -22,6 +22,8 @@ const (
 	sampledPageCount = 32
 	// BatchRowCount bounds the rows of a RowBatch.
 	BatchRowCount = 5000
+	// shortLookupEntryCount entries take about 100 ms.
+	shortLookupEntryCount = 500_000
 )
 
 // Violation is an index whose entries depend on a session's state, and are not known to be those of the table owner's.
@@ -32,6 +34,15 @@ type Checker struct {
 	cellName domain.CellName
 	indexes  []applicationIndex
 	contexts map[uint32]pg.ExpressionContext
+	// maxEntryCount, unless zero, bounds the entries that one lookup reads.
+	maxEntryCount int
+}
+
+// WithShortLookups returns a checker for a cutover's pause. A lookup reads every entry with a row's value, so a frequent value counts as a violation.
+func (checker *Checker) WithShortLookups() *Checker {
+	limited := *checker
+	limited.maxEntryCount = shortLookupEntryCount
+	return &limited
 }
 
 // LoadChecker reads the indexes of the cell that conn is connected to.

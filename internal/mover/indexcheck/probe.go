@@ -131,9 +131,10 @@ func (probe indexProbe) lookUpRows(ctx context.Context, isNull []bool) (bool, er
 		}
 	}
 	query := pg.FormatSQL(`WITH cellshift_row(location, @columns@) AS MATERIALIZED (SELECT ctid, @expressions@ @rows@ AND @selections@)
-		SELECT NOT EXISTS (SELECT location FROM cellshift_row EXCEPT SELECT found.ctid FROM (SELECT DISTINCT @columns@ FROM cellshift_row) entry,
-			LATERAL (SELECT ctid FROM ONLY @table@ WHERE @predicate@ AND @matches@ OFFSET 0) found);`, pg.Operands{
-		"expressions": strings.Join(probe.Expressions, ", "), "rows": probe.rowsSQL, "columns": strings.Join(columns, ", "), "table": probe.Table,
+		SELECT NOT EXISTS (SELECT location FROM cellshift_row EXCEPT (SELECT found.ctid FROM (SELECT DISTINCT @columns@ FROM cellshift_row) entry,
+			LATERAL (SELECT ctid FROM ONLY @table@ WHERE @predicate@ AND @matches@ OFFSET 0) found LIMIT NULLIF(@max_entry_count@, 0)));`, pg.Operands{
+		"max_entry_count": fmt.Sprint(probe.checker.maxEntryCount),
+		"expressions":     strings.Join(probe.Expressions, ", "), "rows": probe.rowsSQL, "columns": strings.Join(columns, ", "), "table": probe.Table,
 		"selections": strings.Join(selections, " AND "), "predicate": probe.Predicate, "matches": strings.Join(matches, " AND "),
 	})
 	plan, err := probe.runScript(ctx, "EXPLAIN (FORMAT JSON) "+query)

@@ -101,7 +101,7 @@ func (run *run) scanIndexEntries(ctx context.Context, scan *indexScan) error {
 		return run.throttle.RunRead(ctx, func() error { return run.source.Reads.Use(ctx, read) })
 	}
 	for ; len(selections) > 0 && err == nil && scan.getViolation() == nil; selections = selections[1:] {
-		err = scan.checkRows(ctx, selections[0], runRead)
+		err = scan.checkRows(ctx, scan.checker, selections[0], runRead)
 	}
 	return err
 }
@@ -145,7 +145,9 @@ func (run *run) checkChangedIndexEntries(ctx context.Context, scan *indexScan, k
 				continue
 			}
 			for page := range slices.Chunk(keys, indexcheck.BatchRowCount) {
-				group.Go(func() error { return scan.checkRows(ctx, table.Source.GetOwnedKeysSQL(page), runRead) })
+				group.Go(func() error {
+					return scan.checkRows(ctx, scan.checker.WithShortLookups(), table.Source.GetOwnedKeysSQL(page), runRead)
+				})
 			}
 		}
 	}
@@ -153,7 +155,7 @@ func (run *run) checkChangedIndexEntries(ctx context.Context, scan *indexScan, k
 }
 
 // checkRows records a violation among the rows of fromSQL, unless the scan has one.
-func (scan *indexScan) checkRows(ctx context.Context, fromSQL string, runRead func(read func(*pgx.Conn) error) error) error {
+func (scan *indexScan) checkRows(ctx context.Context, checker *indexcheck.Checker, fromSQL string, runRead func(read func(*pgx.Conn) error) error) error {
 	var batches []indexcheck.RowBatch
 	err := runRead(func(conn *pgx.Conn) (err error) {
 		batches, err = indexcheck.ListBatches(ctx, conn, fromSQL)
@@ -161,7 +163,7 @@ func (scan *indexScan) checkRows(ctx context.Context, fromSQL string, runRead fu
 	})
 	for ; len(batches) > 0 && err == nil && scan.getViolation() == nil; batches = batches[1:] {
 		err = runRead(func(conn *pgx.Conn) error {
-			violation, err := scan.checker.CheckBatch(ctx, conn, batches[0])
+			violation, err := checker.CheckBatch(ctx, conn, batches[0])
 			if violation != nil {
 				scan.violation.Store(newWaitReason("an index that can be moved: %s; remedy: %s", violation.Description, violation.Remedy))
 			}
