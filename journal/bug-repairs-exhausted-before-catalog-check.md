@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** That test, which reaches the case only rarely.
+**Test.** That test. It failed in 3 of 12 runs just before the fix, and in none of 13 with it. An older commit passed 12 of 12; why the race became more frequent is unknown.
