@@ -24,3 +24,10 @@
 - The write is kept, not applied.
 - The comparison has the numbers of inserted and deleted rows, and each updated column with its numeric difference. It misses a write that the owner makes with another value, or to another row of that table.
 - After the purge, an `UPDATE` matches no row, so nothing is recorded. That is so for any statement that joins two tenants on different cells.
+
+## Regressions that a tester found
+
+| Symptom | Cause | Fix | Test in `sharing/` |
+|---|---|---|---|
+| `SET updated_at = now()` for two deleted users was a conflict. | The exempt copy skipped both writes, so both changed the column. On the owner only the first did. | Assignments to one old row count once, and one of a value that the owner's updated row already had is no conflict. | `idempotent-deletion-trigger-reports-conflict` |
+| The home blamed a dynamic trigger for another trigger's read of a local setting. | Scans are counted around all triggers. | Tables that a trigger reads by name are not counted. The list of relations is built once per transaction. | `unrelated-local-read-refuses-global-deletion` |

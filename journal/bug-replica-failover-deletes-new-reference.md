@@ -7,3 +7,4 @@
 - Test: `operator/replica-failover-deletes-reference-to-reinserted-key`.
 - Cost: after a plain restart too, new references to global rows fail with 40001 while the home or all movers are down, or a conflict stops the replica.
 - Rejected: the timeline instead of the start time. It spares a restart, but misses files that are restored in place.
+- Regression, found by a tester: a foreign key without an action paid that cost too, although no deletion can remove its row. Only `CASCADE` and `SET NULL` now wait (`operator/restart-of-stopped-replica-refuses-references`).

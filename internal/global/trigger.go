@@ -172,7 +172,8 @@ const referenceWait = `
     EXCEPTION WHEN undefined_column OR undefined_table OR undefined_function OR datatype_mismatch THEN
         needs_parent := false;
     END;
-    IF needs_parent AND cellshift.is_reinsertion_flag_set() THEN
+    -- Without an action, a deletion that is repeated after a restore cannot remove this reference.
+    IF needs_parent AND cellshift.is_reinsertion_flag_set() AND (@has_action@ OR pg_sequence_last_value('cellshift.global_reinsertion_flag') = 1) THEN
         PERFORM cellshift.wait_for_global_reinsertions();
     END IF;
     start_cycle := NULL;
@@ -231,6 +232,7 @@ func listReferenceTriggers(table *tenancy.Table) []trigger {
 			waits += pg.FormatSQL(referenceWait, pg.Operands{
 				"names_parent": origin.GetNamingPredicate("NEW"), "parent": origin.Parent.GetRelation(), "join": origin.GetJoinCondition("NEW", parentAlias),
 				"old_columns": formatValues(origin.Columns, "OLD"), "new_columns": formatValues(origin.Columns, "NEW"),
+				"has_action": strconv.FormatBool(origin.ForeignKey.OnDelete == tenancy.ActionCascade || origin.ForeignKey.OnDelete == tenancy.ActionSetNull),
 			})
 		}
 	}

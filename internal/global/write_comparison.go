@@ -2,6 +2,7 @@ package global
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"math/big"
 	"slices"
@@ -30,10 +31,27 @@ type triggerWrite struct {
 	// isReplicated is true if every cell had applied the write's deletion before its own writes were read.
 	isReplicated bool
 	effects      []writeEffect
+	// results has, by column, the value after an UPDATE. For an owner's write it has only the unchanged columns.
+	results map[string]writeResult
+}
+
+// writeResult is the value of a column after an UPDATE.
+type writeResult struct {
+	tenant        domain.TenantKey
+	table, column string
+	valueDigest   [sha256.Size]byte
 }
 
 // effectCounts has how often the owners have recorded each effect.
-type effectCounts struct{ replicated, total map[writeEffect]int }
+type effectCounts struct {
+	replicated, total map[writeEffect]int
+	// isUnchanged is true for a value that an owner's row had both before and after an UPDATE. The owner can have assigned it.
+	isUnchanged map[writeResult]bool
+}
+
+func newEffectCounts() effectCounts {
+	return effectCounts{map[writeEffect]int{}, map[writeEffect]int{}, map[writeResult]bool{}}
+}
 
 // CompareTriggerWrites deletes the recorded writes to departed tenants that their owners have made too, and marks the others as conflicts.
 // cells must have a session on every cell. It returns ErrNotCurrent if a replica does not catch up within timeout.
@@ -42,7 +60,7 @@ func CompareTriggerWrites(ctx context.Context, cells []pg.Querier, timeout time.
 	if err != nil {
 		return fmt.Errorf("read cellshift.global_trigger_write: %w", err)
 	}
-	counts := effectCounts{map[writeEffect]int{}, map[writeEffect]int{}}
+	counts := newEffectCounts()
 	ownerIDs := make([][]writeID, len(cells))
 	for index := range cells {
 		ownerIDs[index] = counts.addOwnerWrites(writes[index])
@@ -90,33 +108,52 @@ func readTriggerWrites(ctx context.Context, cell pg.Querier, isReplicated map[wr
 	rows, _ := cell.Query(ctx, `SELECT id::text, is_owner, tenant, table_name, CASE WHEN old_row IS NULL THEN 'INSERT' WHEN new_row IS NULL THEN 'DELETE' ELSE 'UPDATE' END,
 		column_names, numeric_column_names, coalesce(old_row, ''), coalesce(new_row, '')
 		FROM cellshift.global_trigger_write WHERE NOT is_conflict ORDER BY created_at`) // CollectRows reports the error.
+	type assignment struct {
+		effect       writeEffect
+		oldRowDigest [sha256.Size]byte
+	}
+	assignmentCounts := map[assignment]int{}
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (write triggerWrite, err error) {
 		var effect writeEffect
 		var columnNames, numericColumnNames []string
 		var oldRow, newRow string
 		err = row.Scan(&write.id, &write.isOwner, &effect.tenant, &effect.table, &effect.operation, &columnNames, &numericColumnNames, &oldRow, &newRow)
 		write.isReplicated = isReplicated[write.id]
-		write.effects = effect.splitByColumn(columnNames, numericColumnNames, convertRecordFields(oldRow), convertRecordFields(newRow))
+		write.addEffects(effect, columnNames, numericColumnNames, convertRecordFields(oldRow), convertRecordFields(newRow))
+		// An exempt copy skips its writes, so a repeated assignment differs from the same old row each time. On the owner only the first one does.
+		write.effects = slices.DeleteFunc(write.effects, func(effect writeEffect) bool {
+			if write.isOwner || effect.column == "" || effect.difference != "" {
+				return false
+			}
+			key := assignment{effect, sha256.Sum256([]byte(oldRow))}
+			assignmentCounts[key]++
+			return assignmentCounts[key] > 1
+		})
 		return write, err
 	})
 }
 
-// splitByColumn returns one effect for each column that an UPDATE has changed, and the effect itself if a row image is absent.
-func (effect writeEffect) splitByColumn(columnNames, numericColumnNames, oldFields, newFields []string) (effects []writeEffect) {
+// addEffects adds one effect for each column that an UPDATE has changed, and the effect itself if a row image is absent.
+func (write *triggerWrite) addEffects(effect writeEffect, columnNames, numericColumnNames, oldFields, newFields []string) {
 	if len(oldFields) != len(columnNames) || len(newFields) != len(columnNames) {
-		return []writeEffect{effect}
+		write.effects = append(write.effects, effect)
+		return
 	}
+	write.results = map[string]writeResult{}
 	for index, name := range columnNames {
-		if oldFields[index] == newFields[index] {
+		isUnchanged := oldFields[index] == newFields[index]
+		if isUnchanged || !write.isOwner {
+			write.results[name] = writeResult{effect.tenant, effect.table, name, sha256.Sum256([]byte(newFields[index]))}
+		}
+		if isUnchanged {
 			continue
 		}
 		effect.column, effect.difference = name, ""
 		if slices.Contains(numericColumnNames, name) {
 			effect.difference = formatDifference(oldFields[index], newFields[index])
 		}
-		effects = append(effects, effect)
+		write.effects = append(write.effects, effect)
 	}
-	return effects
 }
 
 // formatDifference subtracts two results of convertRecordFields. It returns "" unless both are finite numbers.
@@ -134,6 +171,9 @@ func (counts effectCounts) addOwnerWrites(writes []triggerWrite) (replicatedIDs 
 	for _, write := range writes {
 		if !write.isOwner {
 			continue
+		}
+		for _, result := range write.results {
+			counts.isUnchanged[result] = true
 		}
 		for _, effect := range write.effects {
 			counts.total[effect]++
@@ -159,7 +199,9 @@ func (counts effectCounts) matchWrites(writes []triggerWrite) (matchedIDs, confl
 			usedCounts[effect]++
 		}
 		exceedsCounts := func(available map[writeEffect]int) bool {
-			return slices.ContainsFunc(write.effects, func(effect writeEffect) bool { return usedCounts[effect] > available[effect] })
+			return slices.ContainsFunc(write.effects, func(effect writeEffect) bool {
+				return usedCounts[effect] > available[effect] && !counts.isUnchanged[write.results[effect.column]]
+			})
 		}
 		if !exceedsCounts(counts.replicated) {
 			matchedIDs = append(matchedIDs, write.id)

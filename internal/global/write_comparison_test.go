@@ -22,6 +22,7 @@ func TestTriggerWriteThatTheOwnerLacksIsAConflict(t *testing.T) {
 		"counter":          {rowTrigger, "UPDATE orgs SET credit = credit - 1 WHERE id IN (SELECT org FROM members WHERE user_id = OLD.id);", ""},
 		"audit":            {rowTrigger, "INSERT INTO events SELECT org, clock_timestamp() FROM members WHERE user_id = OLD.id;", ""},
 		"neighbour's row":  {rowTrigger, "UPDATE orgs SET credit = credit + 5 FROM members WHERE orgs.id = org - 1;", "t (1,0) (1,5)"},
+		"owner's value":    {rowTrigger, "UPDATE orgs SET credit = 100;", ""},
 		"aggregate":        {rowTrigger, "UPDATE orgs SET credit = credit + (SELECT count(*) FROM members);", "t (1,0) (1,2)"},
 		"second insertion": {rowTrigger, "INSERT INTO events SELECT 1 FROM members;", "t (1,)"},
 		"computed target":  {rowTrigger, "PERFORM add_credit() FROM members WHERE org = 2;", "t (1,0) (1,1)"},
@@ -57,9 +58,9 @@ func TestTriggerWriteThatTheOwnerLacksIsAConflict(t *testing.T) {
 func TestWritesOfUnreplicatedDeletionsStayUnresolved(t *testing.T) {
 	t.Parallel()
 	effects := []writeEffect{{tenant: "1", operation: "INSERT"}}
-	counts := effectCounts{map[writeEffect]int{}, map[writeEffect]int{}}
-	require.Equal(t, []writeID{"a"}, counts.addOwnerWrites([]triggerWrite{{"a", true, true, effects}, {"b", true, false, effects}}))
-	matchedIDs, conflictIDs := counts.matchWrites([]triggerWrite{{"c", false, true, effects}, {"d", false, true, effects}, {"e", false, true, effects}, {"f", false, false, effects}})
+	counts := newEffectCounts()
+	require.Equal(t, []writeID{"a"}, counts.addOwnerWrites([]triggerWrite{{"a", true, true, effects, nil}, {"b", true, false, effects, nil}}))
+	matchedIDs, conflictIDs := counts.matchWrites([]triggerWrite{{"c", false, true, effects, nil}, {"d", false, true, effects, nil}, {"e", false, true, effects, nil}, {"f", false, false, effects, nil}})
 	require.Equal(t, []writeID{"c"}, matchedIDs)
 	require.Equal(t, []writeID{"e"}, conflictIDs)
 }

@@ -201,6 +201,7 @@ BEGIN
 END $$;
 
 -- The session's number of scans of each local table, by its OID. It is NULL unless this is the home, and a deletion's trigger can compute a table's name.
+-- It omits the tables that a trigger reads by name, because a scan does not show which trigger has made it.
 CREATE OR REPLACE FUNCTION cellshift.count_local_scans() RETURNS jsonb
 LANGUAGE plpgsql SET jit = off AS $$
 BEGIN
@@ -208,12 +209,18 @@ BEGIN
         RETURN NULL;
     ELSIF NOT cellshift.has_dynamic_deletion_trigger() THEN
         RETURN NULL;
-    ELSIF (current_setting('cellshift.local_tables', true) <> '') IS NOT TRUE THEN
-        PERFORM set_config('cellshift.local_tables', ARRAY(SELECT oid FROM cellshift.application_table WHERE is_local)::text, true);
+    ELSIF (current_setting('cellshift.local_relations', true) <> '') IS NOT TRUE THEN
+        -- The setting maps each partition and index to its table.
+        PERFORM set_config('cellshift.local_relations', coalesce(jsonb_object_agg(scanned.relation, root.oid), '{}')::text, true)
+        FROM cellshift.application_table AS root, cellshift.list_members(root.oid) AS member,
+            LATERAL (SELECT member::oid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = member) AS scanned(relation)
+        WHERE is_local AND relname <> ALL (ARRAY(
+            SELECT table_name FROM (SELECT DISTINCT tgfoid FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
+                WHERE tgtype & 24 <> 0 AND NOT tgisinternal AND pronamespace <> 'cellshift'::regnamespace) AS triggers, cellshift.list_named_tables(tgfoid)
+            WHERE NOT is_written));
     END IF;
-    RETURN (SELECT jsonb_object_agg(root, (
-        SELECT sum(pg_stat_get_xact_numscans(member) + (SELECT coalesce(sum(pg_stat_get_xact_numscans(indexrelid)), 0) FROM pg_index WHERE indrelid = member))
-        FROM cellshift.list_members(root) AS member)) FROM unnest(current_setting('cellshift.local_tables')::oid[]) AS root);
+    RETURN (SELECT jsonb_object_agg(root, scan_count) FROM (
+        SELECT value, sum(pg_stat_get_xact_numscans(key::oid)) FROM json_each_text(current_setting('cellshift.local_relations')::json) GROUP BY value) AS counts(root, scan_count));
 END $$;
 
 -- Precedes the application's triggers of a deleted global row.
