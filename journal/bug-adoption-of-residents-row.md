@@ -10,4 +10,6 @@
 
 **Cost.** Such a row is a collision. The copy finds it, and not preflight.
 
-**Test.** `test/bugs/sharing/abort-keeps-changes-of-adopted-row.sh`.
+**Open.** A row without a known creator, such as a seed, is still adopted and changed. Refusing it would stop every move between seeded cells. Restoring an image in the abort was not attempted: it must survive migrations, and unique values that residents have taken since.
+
+**Test.** `test/bugs/sharing/abort-keeps-changes-of-adopted-row.sh`. `abort-keeps-changes-of-adopted-seed-row.sh` is an expected failure.
