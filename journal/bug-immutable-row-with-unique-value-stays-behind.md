@@ -12,6 +12,8 @@
 
 **Wrong guess.** That a revert must skip the row, because it has no other target. It need not happen at all: the tenant stays on a cell that has the row, as it does if it references that row.
 
-**Cost.** Such a row ends reverse replication, and the revert needs the printed remedy first.
+**Cost.** The revert needs the printed remedy first.
+
+**Regression**, found by a tester. The row also ended reverse replication, and with it the copy audit that a purge needs. That job omits the row again, and a gate of the revert requires it (`sharing/created-immutable-row-prevents-audit-and-purge.sh`).
 
 **Test.** `documented/immutable-row-with-unique-value-of-target-stays-behind.sh`, `sharing/revert-leaves-immutable-row-behind.sh`, and for the remedy `sharing/unused-immutable-row-prevents-revert.sh`.

@@ -42,6 +42,7 @@ var startSteps = []runStep{
 var cutoverGates = []gate{
 	(*run).vacuumTarget,
 	(*run).warmTargetCache,
+	(*run).requireCreatedRows,
 	(*run).checkClosure,
 	(*run).checkIndexEntries,
 	(*run).checkStandbys,

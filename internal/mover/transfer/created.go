@@ -58,7 +58,7 @@ func (applier *Applier) CopyCreatedRows(ctx context.Context, table *Table, creat
 func (applier *Applier) insertCreatedRows(ctx context.Context, table *Table, keys []changelog.Key) error {
 	const maxListedKeys = 100
 	colliding, err := applier.insertRowsWithoutCollision(ctx, table, keys)
-	if err != nil || len(colliding) == 0 {
+	if err != nil || len(colliding) == 0 || applier.createdRowCollisions.tryDefer() {
 		return err
 	}
 	listed := sliceutil.Map(colliding[:min(len(colliding), maxListedKeys)], changelog.Key.GetValues)

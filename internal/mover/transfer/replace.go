@@ -56,6 +56,8 @@ type Applier struct {
 	isSourceUTF8 bool
 	// partitionRanges maps a source table's OID to the []Range of its partition groups.
 	partitionRanges sync.Map
+
+	createdRowCollisions collisionDeferral
 }
 
 // item selects rows of one table: by keys if there are any, otherwise by keyRange.
