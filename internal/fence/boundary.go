@@ -2,6 +2,7 @@ package fence
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -95,11 +96,23 @@ type BoundaryWrite struct {
 // BoundaryWriteID identifies a BoundaryWrite of one tenant.
 type BoundaryWriteID string
 
-// ListBoundaryWrites returns up to maxCount of the tenant's unchecked writes.
-func ListBoundaryWrites(ctx context.Context, querier pg.Querier, tenant domain.TenantKey, maxCount int) ([]BoundaryWrite, error) {
-	rows, _ := querier.Query(ctx, `SELECT id::text, cause, relation::oid, array_replace(key, NULL, '') FROM cellshift.boundary_write
-		WHERE tenant = $1 ORDER BY tenant, boundary_write.id LIMIT $2`, tenant, maxCount) // CollectRows reports the error.
-	writes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[BoundaryWrite])
+// ErrOpenRemoval means that a record is not committed yet, and that no freeze waits for it.
+var ErrOpenRemoval = errors.New("an open transaction on the target has deleted a row of a reference table, or changed its key")
+
+// ListBoundaryWrites returns up to maxCount of the tenant's unchecked writes, or ErrOpenRemoval.
+func ListBoundaryWrites(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, maxCount int) (writes []BoundaryWrite, err error) {
+	var isComplete bool
+	batch := &pgx.Batch{}
+	// The records need a snapshot that follows the lock.
+	batch.Queue("SELECT pg_try_advisory_xact_lock(cellshift.get_removal_lock($1))", tenant).QueryRow(func(row pgx.Row) error { return row.Scan(&isComplete) })
+	batch.Queue(`SELECT id::text, cause, relation::oid, array_replace(key, NULL, '') FROM cellshift.boundary_write
+		WHERE tenant = $1 ORDER BY tenant, boundary_write.id LIMIT $2`, tenant, maxCount).Query(func(rows pgx.Rows) (err error) {
+		writes, err = pgx.CollectRows(rows, pgx.RowToStructByPos[BoundaryWrite])
+		return err
+	})
+	if err = conn.SendBatch(ctx, batch).Close(); err == nil && !isComplete {
+		return nil, ErrOpenRemoval
+	}
 	return writes, wrapError("list boundary writes", tenant, err)
 }
 

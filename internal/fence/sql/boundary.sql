@@ -6,6 +6,7 @@
 --   own_change     The tenant's session has written a row of a reference table.
 --   other_change   Another session has, on the source or the target, or a session without a tenant has written a row without an owner.
 --                  This takes no lock: a write that misses the freeze is equivalent to one after the cutover.
+--                  The target's removal of a key is not, because its foreign keys were checked before the tenant's rows arrived.
 
 -- The tenant for which the transaction has passed the read guard, or NULL.
 CREATE OR REPLACE FUNCTION cellshift.get_checked_tenant() RETURNS text
@@ -37,12 +38,19 @@ BEGIN
     END IF;
 END $$;
 
+-- Held in shared mode by a transaction that has removed a key of a reference table during the tenant's import.
+CREATE OR REPLACE FUNCTION cellshift.get_removal_lock(tenant_key text) RETURNS bigint
+LANGUAGE sql IMMUTABLE RETURN cellshift.get_named_lock('reference removal ' || tenant_key COLLATE "C");
+
 -- The key of an absent row image is NULL.
 CREATE OR REPLACE FUNCTION cellshift.guard_reference_row(root oid, old_key text[], new_key text[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM cellshift.record_boundary_write(cellshift.get_checked_tenant(), 'own_change', root, old_key),
         cellshift.record_boundary_write(cellshift.get_checked_tenant(), 'own_change', root, nullif(new_key, old_key));
+    IF cellshift.has_import() AND nullif(old_key, new_key) IS NOT NULL THEN
+        PERFORM pg_advisory_xact_lock_shared(cellshift.get_removal_lock(tenant)) FROM cellshift.ownership WHERE state = 'importing';
+    END IF;
     INSERT INTO cellshift.boundary_write (tenant, cause, relation, key)
     SELECT tenant_key, 'other_change', root, row_key
     FROM unnest(cellshift.list_moving_tenants()) AS tenant_key, (VALUES (old_key), (nullif(new_key, old_key))) AS changed(row_key)

@@ -3,6 +3,7 @@ package replicate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
@@ -43,6 +44,9 @@ func (run *run) checkCellBoundaryWrites(ctx context.Context, endpoint *cells.End
 			writes, err = fence.ListBoundaryWrites(ctx, conn, run.Lease.Tenant, boundaryBatchSize)
 			return err
 		})
+		if errors.Is(err, fence.ErrOpenRemoval) {
+			return newWaitReason("a transaction to end: %s", fence.ErrOpenRemoval), nil
+		}
 		if err != nil || len(writes) == 0 {
 			return nil, err
 		}
