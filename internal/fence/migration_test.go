@@ -195,3 +195,12 @@ func TestEmptyOwnerColumnUnfencesNoRowWithoutEventTriggers(t *testing.T) {
 		})
 	}
 }
+
+func TestTenantCreatesNoSequenceAfterTheSeal(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	stale := f.connectApp("BEGIN;" + checkTenant1)
+	f.moveAway()
+	f.requireRefusal(f.try(stale, "CREATE SEQUENCE ticket_1"), fence.StateSealed)
+	f.execute(f.app, checkTenant2+"CREATE SEQUENCE ticket_2")
+}

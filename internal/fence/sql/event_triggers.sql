@@ -31,7 +31,8 @@ BEGIN
         -- A function that is created during an extension's script would belong to the extension.
         relations := ARRAY(
             SELECT objid FROM pg_event_trigger_ddl_commands()
-            WHERE object_type IN ('table', 'table column') AND schema_name NOT IN ('pg_temp', 'cellshift', 'cellshift_admin') AND NOT in_extension
+            WHERE (object_type IN ('table', 'table column') OR TG_TAG = 'CREATE SEQUENCE' AND current_setting('cellshift.checked_tenant', true) <> '')
+                AND schema_name NOT IN ('pg_temp', 'cellshift', 'cellshift_admin') AND NOT in_extension
             UNION
             SELECT polrelid FROM pg_event_trigger_ddl_commands() JOIN pg_policy ON pg_policy.oid = objid WHERE object_type = 'policy' AND NOT in_extension
             UNION
@@ -70,7 +71,7 @@ BEGIN
     DROP EVENT TRIGGER IF EXISTS cellshift_sql_drop;
     DROP EVENT TRIGGER IF EXISTS cellshift_table_rewrite;
     CREATE EVENT TRIGGER cellshift_ddl_command_end ON ddl_command_end
-        WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE POLICY', 'CREATE SCHEMA', 'ALTER SCHEMA', 'REVOKE')
+        WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE POLICY', 'CREATE SEQUENCE', 'CREATE SCHEMA', 'ALTER SCHEMA', 'REVOKE')
         EXECUTE FUNCTION @schema@.handle_ddl();
     CREATE EVENT TRIGGER cellshift_sql_drop ON sql_drop EXECUTE FUNCTION @schema@.handle_ddl();
     CREATE EVENT TRIGGER cellshift_table_rewrite ON table_rewrite EXECUTE FUNCTION @schema@.handle_ddl();
