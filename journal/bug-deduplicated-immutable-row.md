@@ -10,7 +10,7 @@
 
 **Rejected.** A branch in the table's generated function, which is faster. When the table stops being immutable, that function is replaced before the trigger is dropped, and its NULL result would discard inserts meanwhile.
 
-**Cost.** In three runs of a routed insert of 5,000 rows on a loaded machine, a row took 119 to 134 µs, against 25 to 36 µs. A move now fails if the target has that key with other values, as it does for a referenced row.
+**Cost.** In three runs of a routed insert of 5,000 rows on a loaded machine, a row took 119 to 134 µs, against 25 to 36 µs. A move now fails if the target has that key with other values, as it does for a referenced row. A client's random key that conflicts on another index leaves an unused record for each insert, until the tenant's purge.
 
 **Still open** if a key column has a default: the proposed key is then not that of the conflicting row. The trigger could search each unique index, but it cannot see a concurrent insert, and no row trigger fires after the conflict.
 

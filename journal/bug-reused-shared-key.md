@@ -13,3 +13,5 @@
 **Cost and limits.** One more round trip for a batch of created rows, which a pause has only if a session without a tenant has created one. A key that is reused between preflight and the start of the export is not noticed, since no trigger reads assignments then.
 
 **Test.** `sharing/reused-shared-key-takes-neighbours-row.sh` and `reused-shared-key-takes-residents-row-in-revert.sh`.
+
+**Still open.** A tester of the fix found that the stale assignment spreads before its release: to a shared row that the new row references, and to its next key. Those requests do not record their origin, so the mover keeps them. No fix has been tried. `reused-shared-key-takes-neighbours-connected-row.sh` and `reused-then-changed-shared-key-takes-neighbours-row.sh` are expected to fail.

@@ -11,3 +11,5 @@
 **Cost and limits.** Such a cell reads the catalog for each write of a row without a tenant, while a tenant moves or has left. Until the old column is dropped, it refuses the neighbours' children of parents without a tenant. A column that is dropped without a backfill leaves rows without a tenant, as on the owner.
 
 **Test.** `migrations/swapped-owner-column-without-event-triggers-is-unfenced.sh` and `TestEmptyOwnerColumnUnfencesNoRowWithoutEventTriggers`.
+
+**Regression, open.** A tester of the fix showed that refusal after a correct swap: the guard does not read the ancestor's former column. The fix stays, since a lost write is worse. `backfilled-owner-column-refuses-ownerless-child.sh` is expected to fail.

@@ -37,12 +37,12 @@ func (table *Table) GetNeedsOwnerPredicate(alias string) string {
 	return negateConditions(table.listExemptions(), alias)
 }
 
-// GetAwaitsParentPredicate is true if the row names, without a foreign key, an absent parent that the cell has not deleted within a day.
+// GetAwaitsParentPredicate is true if the row names, without a foreign key or `dangling: true`, an absent parent that the cell has not deleted within a day.
 func (table *Table) GetAwaitsParentPredicate(alias string) string {
 	const parentAlias = "cellshift_awaited"
 	terms := []string{"false"}
 	for _, link := range table.Parents {
-		if !link.Enforced {
+		if !link.Enforced && !slices.ContainsFunc(table.References, func(reference *Reference) bool { return reference.Link == link && reference.AllowsDangling }) {
 			terms = append(terms, restrictValue(link.namesParent(alias), fmt.Sprintf(
 				"NOT EXISTS (SELECT FROM %s AS %s WHERE %s OFFSET 0) AND NOT EXISTS (SELECT FROM cellshift.deleted_key WHERE key_digest = %s OFFSET 0)",
 				link.Parent.GetRelation(), parentAlias, link.GetJoinCondition(alias, parentAlias), link.GetKeyDigestExpression(link.GetParentValue(alias)))))
