@@ -28,7 +28,7 @@ var (
 const uninstallSQL = `
 DO $$ BEGIN IF to_regproc('cellshift.define_share_ends') IS NOT NULL THEN PERFORM cellshift.define_share_ends('{}'); END IF; END $$;
 DROP FUNCTION IF EXISTS cellshift.offset_new_sequences(), cellshift.offset_sequences(oid[]), cellshift.wait_for_share_grant(), cellshift.define_share_ends(jsonb) CASCADE;
-DROP TABLE IF EXISTS cellshift.sequence_share, cellshift.sequence_setting`
+DROP TABLE IF EXISTS cellshift.sequence_share, cellshift.sequence_setting, cellshift.stale_sequence_cache`
 
 // shareLockKey is the advisory lock that serialises changes of a cell's shares. It is only taken
 // in a pipeline that also commits, so a paused client cannot hold it.
@@ -75,6 +75,7 @@ func applyAllocation(ctx context.Context, current *survey, decided allocation) e
 		slog.InfoContext(ctx, "sequences jump to new shares", "cell", current.cellName, "jumps", fmt.Sprint(jumps))
 	}
 	var unlocked []grant
+	var staleNames []string
 	var lockErrors []error
 	for _, granted := range decided.grants {
 		// The fence must refuse the inserts of an exceeded share before the sequence has a valid position again.
@@ -88,8 +89,7 @@ func applyAllocation(ctx context.Context, current *survey, decided allocation) e
 		case needsLock:
 			lockErrors = append(lockErrors, err)
 		default:
-			// Cached values belong to the cell's previous range, so they are out of order but unique.
-			slog.WarnContext(ctx, "sessions keep cached sequence values", "cell", current.cellName, "error", err)
+			staleNames = append(staleNames, granted.sequence.name)
 			unlocked = append(unlocked, granted)
 		}
 	}
@@ -102,13 +102,16 @@ func applyAllocation(ctx context.Context, current *survey, decided allocation) e
 		batch.Queue(`INSERT INTO cellshift.sequence_setting (cell_index) VALUES ($1)
 		ON CONFLICT (singleton) DO UPDATE SET cell_index = excluded.cell_index`, decided.cellIndex)
 	}
+	if len(staleNames) > 0 {
+		batch.Queue(recordStaleCachesSQL, staleNames)
+	}
 	queueShareEnds(batch, decided.enforcedNames)
 	return errors.Join(append(lockErrors, current.conn.SendBatch(ctx, batch).Close())...)
 }
 
 // applyLockedGrant blocks nextval during the jump, and discards the values that sessions have cached.
 func applyLockedGrant(ctx context.Context, current *survey, granted grant, enforcedNames []string) error {
-	lockSQL := pg.GetOwnerCommandSQL(granted.sequence.name, fmt.Sprintf(`ALTER SEQUENCE %s CACHE %d`, granted.sequence.name, granted.sequence.cacheSize), "LOCK SEQUENCE")
+	lockSQL := granted.sequence.getLockSQL()
 	isExceeded := granted.sequence.hasExceededShare()
 	for attempt := 1; ; attempt++ {
 		batch := &pgx.Batch{}

@@ -145,7 +145,10 @@ func (a allocator) reconcileCells(ctx context.Context, names []domain.CellName) 
 		return false, err
 	}
 	return invalidatedShares, runPerCell(names, "apply sequence shares", func(index int) error {
-		return applyAllocation(ctx, surveys[index], allocations[index])
+		if err := applyAllocation(ctx, surveys[index], allocations[index]); err != nil {
+			return err
+		}
+		return discardStaleCaches(ctx, surveys[index], names[0] == a.source && index > 0)
 	})
 }
 

@@ -18,6 +18,17 @@ CREATE TABLE IF NOT EXISTS cellshift.sequence_setting (
     cell_index integer NOT NULL
 );
 
+-- The sequences that have jumped without their lock, so that sessions can have cached values of an earlier range.
+-- A row applies while the sequence has this filenode: ALTER SEQUENCE changes it, which discards those values.
+CREATE TABLE IF NOT EXISTS cellshift.stale_sequence_cache (
+    sequence_name text PRIMARY KEY,
+    filenode oid NOT NULL
+);
+-- An earlier release has not recorded its jumps.
+INSERT INTO cellshift.stale_sequence_cache
+SELECT sequence_name, pg_relation_filenode(seqrelid) FROM cellshift.sequence_share JOIN pg_sequence ON seqrelid = to_regclass(sequence_name)
+WHERE seqcache > 1 ON CONFLICT DO NOTHING;
+
 -- A migration creates the same sequence on every cell, and rows arrive before a controller
 -- has granted shares. Until then, each cell issues from its own 1/256 of the range below the shares.
 CREATE OR REPLACE FUNCTION cellshift.offset_sequences(relations oid[]) RETURNS void

@@ -43,12 +43,7 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 		return err
 	}
 	if reason != nil {
-		loop.releaseSlot()
-		delay := gateRetryDelay
-		if !reason.isScanWait() { // Waiting for the scan has not loaded the cells.
-			delay = max(delay, 4*time.Since(start))
-		}
-		loop.state.closedGate = deferredCheck{reason: reason, retryAt: time.Now().Add(delay)}
+		loop.closeGate(reason, start)
 		return nil
 	}
 	loop.Status.SetWaitingFor("the target's sequences and replication slot to be prepared")
@@ -57,7 +52,14 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 	}
 	run := loop.run
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return run.prepareSequences(groupContext) })
+	group.Go(func() error {
+		err := run.prepareSequences(groupContext)
+		if errors.Is(err, idrange.ErrCachedValues) {
+			reason = newWaitReason("transactions on cell %s that have used a sequence with CACHE to end (%v)", run.target.Name, err)
+			return nil
+		}
+		return err
+	})
 	group.Go(func() error { return run.applier.OpenConnections(groupContext) })
 	group.Go(func() error {
 		if err := fence.AnnounceCutover(groupContext, run.source.Control, run.Lease.Tenant); err != nil {
@@ -75,11 +77,25 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	if reason != nil {
+		loop.closeGate(reason, start)
+		return nil
+	}
 	loop.warmDrainChecks(ctx)
 	loop.Status.SetWaitingFor("")
 	loop.state.isTargetPrepared, loop.state.latest = true, nil
 	loop.state.preparedUntil = time.Now().Add(max(minPreparationLifetime, 10*time.Since(start)))
 	return nil
+}
+
+// closeGate defers the next preparation, after one that began at start has ended with reason.
+func (loop *roundLoop) closeGate(reason *waitReason, start time.Time) {
+	loop.releaseSlot()
+	delay := gateRetryDelay
+	if !reason.isScanWait() { // Waiting for the scan has not loaded the cells.
+		delay = max(delay, 4*time.Since(start))
+	}
+	loop.state.closedGate = deferredCheck{reason: reason, retryAt: time.Now().Add(delay)}
 }
 
 // evaluateGates returns the reason of the first gate that does not pass. Between the gates it samples the tenant's writers.
