@@ -8,6 +8,8 @@
 
 **Fix.** The removal refuses and names the command. It does not restore them itself, since that needs a superuser's DSN, which the controllers may lack.
 
+The first version refused whenever a record existed. The tester of the fix showed that a server without `ALTER SYSTEM` keeps its record for good (`cell-remove-refuses-after-manual-restore.sh`), so the check now compares the values. That needs a superuser's DSN; without one, the removal does not check.
+
 **Test.** `test/bugs/operator/cell-remove-discards-original-settings.sh`.
 
 **Cost.** One more command before a removal.

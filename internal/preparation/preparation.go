@@ -76,6 +76,16 @@ func ListOriginals(ctx context.Context, conn *pgx.Conn) ([]*cellshiftv1.SettingC
 	return originals, nil
 }
 
+// IsPrepared reports whether ALTER SYSTEM gives a saved parameter another value than its original.
+func IsPrepared(ctx context.Context, conn *pgx.Conn) (isPrepared bool, err error) {
+	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cellshift.original_setting JOIN pg_settings USING (name)
+		WHERE sourcefile LIKE '%postgresql.auto.conf' AND value IS DISTINCT FROM current_setting(name))`).Scan(&isPrepared)
+	if err != nil {
+		return false, fmt.Errorf("compare the settings with cellshift.original_setting: %w", err)
+	}
+	return isPrepared, nil
+}
+
 // RestoreOriginals applies the result of ListOriginals, and deletes its record.
 func RestoreOriginals(ctx context.Context, conn *pgx.Conn, originals []*cellshiftv1.SettingChange) error {
 	if err := executeChanges(ctx, conn, originals); err != nil {

@@ -121,7 +121,8 @@ func (f *Fleet) checkRemovable(ctx context.Context, name string, access *authori
 			if err := fence.CheckUninstallable(ctx, s); err != nil || force {
 				return err
 			}
-			return cmp.Or(checkNoCopies(ctx, s), checkNotPrepared(ctx, s))
+			// The cell's role cannot see which file a setting is from.
+			return cmp.Or(checkNoCopies(ctx, s), useSuperuser(ctx, name, access, func(admin session) error { return checkNotPrepared(ctx, admin) }))
 		})
 	}
 	switch {
@@ -188,13 +189,13 @@ func checkNoCopies(ctx context.Context, s session) error {
 
 // checkNotPrepared fails if the removal would delete the only record of the settings that `cell prepare` has replaced.
 func checkNotPrepared(ctx context.Context, s session) error {
-	originals, err := preparation.ListOriginals(ctx, s.Conn)
+	isPrepared, err := preparation.IsPrepared(ctx, s.Conn)
 	switch {
 	case pg.HasCode(err, pgerrcode.UndefinedTable):
 		return nil
-	case err != nil || len(originals) == 0:
+	case err != nil || !isPrepared:
 		return err
 	}
 	return authority.NewError(authority.ErrInvalidState,
-		"cell %s has the settings of `cell prepare`, and --force is not given: run `cellshift cell prepare %[1]s --restore` first", s.name)
+		"it has the settings of `cell prepare`, and --force is not given: run `cellshift cell prepare %s --restore --dsn DSN` first", s.name)
 }
