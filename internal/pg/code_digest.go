@@ -26,10 +26,15 @@ const ApplicationObjectsSQL = `WITH
 			WHERE classid = ANY ('{pg_trigger, pg_rewrite, pg_policy, pg_attrdef, pg_constraint, pg_type, pg_operator, pg_cast, pg_class}'::regclass[])) `
 
 // UserTypesSQL is a FROM item for the user-defined types that are not temporary, as types, with their namespaces.
-const UserTypesSQL = `pg_type AS types JOIN pg_namespace ON pg_namespace.oid = typnamespace AND types.oid >= 16384 AND NOT starts_with(nspname, 'pg_temp_')`
+const UserTypesSQL = `pg_type AS types JOIN pg_namespace ON pg_namespace.oid = typnamespace AND types.oid >= 16384 AND NOT starts_with(nspname, 'pg_temp_')
+	LEFT JOIN (SELECT attrelid, string_agg(concat(' ', attname, ' ', atttypid::regtype), ',' ORDER BY attnum) AS attributes
+		FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid AND relkind = 'c' AND NOT attisdropped GROUP BY attrelid) AS composites ON attrelid = typrelid`
+
+// TypeNameSQL is the qualified name of such a type. For a composite type that belongs to no table or view, its attributes follow.
+const TypeNameSQL = `concat(nspname, '.', typname, attributes)`
 
 // TypeDigestSQL returns a value that changes with the OIDs, names and kinds of those types, and at a restart of the server.
-const TypeDigestSQL = `SELECT concat(extract(epoch FROM pg_postmaster_start_time()), ' ', sum(hashtextextended(concat(typtype, nspname, '.', typname), types.oid::int8))) FROM ` + UserTypesSQL
+const TypeDigestSQL = `SELECT concat(extract(epoch FROM pg_postmaster_start_time()), ' ', sum(hashtextextended(concat(typtype, ` + TypeNameSQL + `), types.oid::int8))) FROM ` + UserTypesSQL
 
 // FormatCodeDigestSQL returns a query for a value that changes with ApplicationObjectsSQL, for one that changes with the
 // installation of the fence, and with the rows of pg_db_role_setting for which roleCondition holds, and for TypeDigestSQL.

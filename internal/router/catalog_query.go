@@ -34,10 +34,11 @@ type catalogQuery struct {
 // findCatalogQuery returns nil unless the statement is a catalog query, or stores or runs one.
 func (tr *translator) findCatalogQuery(info *sqlscan.Statement, sql string) *catalogQuery {
 	types, readsCatalog := &tr.types, info.Flags.Has(sqlscan.FlagReadsTypes) && !info.Flags.Has(sqlscan.FlagWrites)
-	if !readsCatalog && len(types.storedQueries) == 0 {
+	if types.showsCellOIDs || !readsCatalog && len(types.storedQueries) == 0 {
 		return nil
 	}
 	sql = tr.settings.maskText(sql)
+	readsCatalog = readsCatalog && sqlscan.ReadsCatalog(sql, tr.settings.parameters.HasBackslashEscapes)
 	name, isDefinition := sqlscan.FindStoredQuery(sql)
 	if isDefinition {
 		delete(types.storedQueries, name)
@@ -54,6 +55,14 @@ func (tr *translator) findCatalogQuery(info *sqlscan.Statement, sql string) *cat
 		types.storedQueries[name] = query
 	}
 	return query
+}
+
+// detectDump recognizes pg_dump by the settings that precede its catalog queries. It relies on the order of ORDER BY oid, which the numbers of types do not keep.
+func (tr *translator) detectDump(sql string) {
+	if sql == "SET synchronize_seqscans TO off" {
+		searchPath, isAssigned := tr.settings.current.Values["search_path"]
+		tr.types.showsCellOIDs = isAssigned && searchPath == ""
+	}
 }
 
 // hasOIDValues reports whether a result column can hold the OID of a type.

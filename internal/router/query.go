@@ -124,6 +124,7 @@ func (tr *translator) forwardQuery(message wire.Message, info *sqlscan.Statement
 
 // forwardStatement queues a Query with the one statement sql, or a FunctionCall.
 func (tr *translator) forwardStatement(message wire.Message, info *sqlscan.Statement, sql string) {
+	tr.detectDump(sql)
 	sql, query := tr.translateCatalogQuery(info, sql)
 	if query != nil {
 		message = wire.AppendText(nil, wire.Query, sql)

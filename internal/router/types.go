@@ -22,6 +22,8 @@ type typeTranslator struct {
 	shown      map[domain.CellName]*shownNumbers
 	// transactionCount counts the session's finished transactions.
 	transactionCount uint32
+	// showsCellOIDs disables the translation.
+	showsCellOIDs bool
 	// hasReloaded means that the types have been read during the current statement.
 	hasReloaded bool
 	// lacksTypes means that a translation since the last takeError was impossible.
@@ -98,7 +100,7 @@ func (t *typeTranslator) findType(oid uint32) pool.Type {
 
 // translateForClient returns the number for oid, which need not be that of a type.
 func (t *typeTranslator) translateForClient(oid uint32) uint32 {
-	if oid < wire.FirstUserOID {
+	if oid < wire.FirstUserOID || t.showsCellOIDs {
 		return oid
 	}
 	shown := t.getShownNumbers()

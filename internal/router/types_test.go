@@ -85,6 +85,15 @@ func TestClientKeepsTheNumberOfACommittedOrRenamedType(t *testing.T) {
 	require.Equal(t, "new", f.queryText(conn, labelSQL))
 }
 
+func TestRecreatedCompositeTypeHasAnotherNumber(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connectClient("app@1")
+	f.executeSQL(conn, "CREATE TYPE price AS (net int, tax int)")
+	number := f.describeType(conn, "price")
+	f.executeSQL(conn, "DROP TYPE price; CREATE TYPE price AS (tax int, net int)")
+	require.NotEqual(t, number, f.describeType(conn, "price"))
+}
+
 func TestBinaryRowsOfAnUndescribedPortalHaveTypeNumbers(t *testing.T) {
 	f := newFixture(t)
 	conn := f.connectClient("app@1")

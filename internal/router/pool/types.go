@@ -20,7 +20,7 @@ const (
 	typeReloadTimeout = time.Second
 
 	// typesSQL returns the fields of typeDefinition, and the server's start time.
-	typesSQL = `SET LOCAL search_path = pg_catalog; SELECT types.oid, concat(nspname, '.', typname), typtype,
+	typesSQL = `SET LOCAL search_path = pg_catalog; SELECT types.oid, ` + pg.TypeNameSQL + `, typtype,
 			typsend = 'array_send'::regproc AND typtype = 'b', coalesce(nullif(typbasetype, 0), ranges.rngsubtype, multiranges.rngsubtype, typelem),
 			extract(epoch FROM pg_postmaster_start_time())
 		FROM ` + pg.UserTypesSQL + ` LEFT JOIN pg_range AS ranges ON ranges.rngtypid = types.oid LEFT JOIN pg_range AS multiranges ON multiranges.rngmultitypid = types.oid`

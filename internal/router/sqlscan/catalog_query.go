@@ -33,6 +33,35 @@ func usesObjectOIDs(name []byte) bool {
 	return bytes.HasSuffix(suffix, []byte("_is_visible"))
 }
 
+// ReadsCatalog reports whether one statement uses such a name as a relation, a function or a type. A column or table of the application can have it too.
+func ReadsCatalog(sql string, hasBackslashEscapes bool) bool {
+	var buffer keywordBuffer
+	var previous, beforePrevious token
+	tokens, isFromClause := lexer{sql: sql, hasBackslashEscapes: hasBackslashEscapes}, map[int]bool{}
+	startsRelation := false
+	for current := tokens.readToken(); current.kind != tokenEnd; beforePrevious, previous, current = previous, current, tokens.readToken() {
+		if name := buffer.foldName(current); usesObjectOIDs(name) {
+			next := tokens.peekToken()
+			isType := previous.isSymbol(':') || previous.isWord("as") && next.isSymbol(')') || next.isString()
+			isQualified := previous.isSymbol('.') && strings.EqualFold(beforePrevious.text, "pg_catalog")
+			if isType || isQualified || next.isSymbol('(') || startsRelation && bytes.HasPrefix(name, []byte("pg_")) {
+				return true
+			}
+		}
+		switch {
+		case current.isAnyWord("from", "join", "table"):
+			isFromClause[tokens.depth], startsRelation = true, true
+		case current.isAnyWord("select", "where", "group", "order", "window", "values"):
+			isFromClause[tokens.depth], startsRelation = false, false
+		case current.isSymbol('('):
+			isFromClause[tokens.depth] = startsRelation
+		case !current.isWord("only"):
+			startsRelation = current.isSymbol(',') && isFromClause[tokens.depth]
+		}
+	}
+	return false
+}
+
 // StoredQueryName identifies a statement of SQL's PREPARE, or a cursor.
 type StoredQueryName struct {
 	Name     string
