@@ -31,3 +31,4 @@
 |---|---|---|---|
 | `SET updated_at = now()` for two deleted users was a conflict. | The exempt copy skipped both writes, so both changed the column. On the owner only the first did. | Assignments to one old row count once, and one of a value that the owner's updated row already had is no conflict. | `idempotent-deletion-trigger-reports-conflict` |
 | The home blamed a dynamic trigger for another trigger's read of a local setting. | Scans are counted around all triggers. | Tables that a trigger reads by name are not counted. The list of relations is built once per transaction. | `unrelated-local-read-refuses-global-deletion` |
+| After that, a trigger that no deletion fires hid a computed read. | Every trigger's names counted. | Only those of global deletions and referential actions do. | `unrelated-trigger-hides-computed-local-read` |

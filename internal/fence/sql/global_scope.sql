@@ -201,7 +201,7 @@ BEGIN
 END $$;
 
 -- The session's number of scans of each local table, by its OID. It is NULL unless this is the home, and a deletion's trigger can compute a table's name.
--- It omits the tables that a trigger reads by name, because a scan does not show which trigger has made it.
+-- It omits the tables that a trigger of a global deletion or a referential action reads by name, because a scan does not show which trigger has made it.
 CREATE OR REPLACE FUNCTION cellshift.count_local_scans() RETURNS jsonb
 LANGUAGE plpgsql SET jit = off AS $$
 BEGIN
@@ -216,7 +216,10 @@ BEGIN
             LATERAL (SELECT member::oid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = member) AS scanned(relation)
         WHERE is_local AND relname <> ALL (ARRAY(
             SELECT table_name FROM (SELECT DISTINCT tgfoid FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
-                WHERE tgtype & 24 <> 0 AND NOT tgisinternal AND pronamespace <> 'cellshift'::regnamespace) AS triggers, cellshift.list_named_tables(tgfoid)
+                WHERE NOT tgisinternal AND pronamespace <> 'cellshift'::regnamespace
+                    AND (tgtype & 8 <> 0 AND coalesce(pg_partition_root(tgrelid), tgrelid) IN (SELECT global_table.relation FROM cellshift.global_table)
+                        OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = tgrelid AND tgtype & CASE confdeltype WHEN 'c' THEN 8 WHEN 'n' THEN 16 END <> 0))
+            ) AS triggers, cellshift.list_named_tables(tgfoid)
             WHERE NOT is_written));
     END IF;
     RETURN (SELECT jsonb_object_agg(root, scan_count) FROM (
