@@ -68,6 +68,7 @@ func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup, omitted
 	if backup.Tenants == nil {
 		backup.Tenants = map[string]*authorityv1.Tenant{}
 	}
+	originalTenants := maps.Clone(backup.Tenants)
 	response := &cellshiftv1.RestoreResponse{CellCount: int64(len(backup.GetCells())), Warnings: r.warnings}
 	for _, key := range slices.Sorted(maps.Keys(r.evidence)) {
 		previous := authority.Tenant{Key: key, Tenant: backup.Tenants[string(key)]}
@@ -87,7 +88,7 @@ func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup, omitted
 		}
 	}
 	failpoint.Reach("controller/before-restore-write")
-	return response, f.store.WriteBackup(ctx, backup)
+	return response, f.store.WriteBackup(ctx, backup, originalTenants)
 }
 
 func (r *restoration) useCell(ctx context.Context, name string, work func(session) error) error {
