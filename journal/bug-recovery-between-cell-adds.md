@@ -4,6 +4,16 @@
 
 **Fixed.** Between two `cell add` commands, `tenant create` gave away the key of a tenant of the second cell, which was then refused as a duplicate. It consulted only the authority. It now also refuses a key that the cell's fence reserves for an unregistered owner. Copying those rows' epochs into the authority was rejected: one can exceed the owner's own, which would then not be adopted.
 
-**Not fixed.** A cell that was restored in the same outage, and is added first, serves a departed tenant until its owner is added. The tenant reads old rows, and its writes do not reach the owner. No fix was built. A snapshot from before the second cell existed equals a fleet of one cell, so only the operator knows when the list is complete. Where the fence does name an unregistered cell, withholding all routes would never end if that cell is gone for good, and refusing `cell add` would refuse each of two restarted cells. A fix needs a command that ends the recovery.
+**Fixed where the fence names the owner.** A cell that was restored in the same outage, and was added first, served a departed tenant until its owner was added, and those writes were lost. `cell add` now only records a cell that has restarted since its last confirmation, has tenants that the authority lacks, and names an unregistered cell in its fence. The `cell add` of the last named cell routes each tenant to the highest epoch, and then sets up the waiting cells.
 
-**Tests,** under test/bugs/operator: `tenant-create-during-recovery-takes-existing-key.sh`, and the expected failure `recovery-without-backup-opens-restored-cell.sh`.
+| Option | Result |
+|---|---|
+| Refusing `cell add` | Not built: each of two restarted cells would wait for the other. |
+| A command that ends the recovery | Not needed. If a named cell is gone, the operator deletes the record of the confirmation, as for any unmanaged copy. |
+| The first version of the wait | It would have deadlocked with global tables, since a replica is refused until its home is ready. A waiting home now counts as registered. |
+
+**Cost.** In such a recovery, a restarted cell's tenants have no routes until all cells that it names are added.
+
+**Not fixed.** The fence names a cell only once that has owned a tenant. An older snapshot equals a fleet without that cell, so only the operator knows that the list is incomplete. A record of the fleet in each cell would narrow this to snapshots from before the `cell add`; it was not built.
+
+**Tests,** under test/bugs/operator: `tenant-create-during-recovery-takes-existing-key.sh`, `recovery-without-backup-opens-restored-cell.sh`, `recovery-without-backup-routes-restarted-cells.sh`, `recovery-without-backup-ends-without-lost-cell.sh`, and the expected failure `recovery-without-backup-opens-cell-that-names-no-owner.sh`.

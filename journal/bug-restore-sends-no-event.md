@@ -4,6 +4,8 @@
 
 **Cause.** A restore writes each record without its previous version, from which events are derived.
 
-**Not fixed,** and not tried.
+**Fix.** The backup's own record is the previous version, so the event is stored in the transaction that restores the tenant. The restore first waits until the mirror has the webhook's URL.
 
-**Test.** `test/bugs/operator/restore-fails-move-without-webhook-event.sh`, an expected failure.
+**Cost.** The event can report a failure for a move that ended after the backup, as `move status` does.
+
+**Test.** `test/bugs/operator/restore-fails-move-without-webhook-event.sh`.

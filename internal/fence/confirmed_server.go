@@ -41,3 +41,14 @@ func ConfirmServer(ctx context.Context, conn *pgx.Conn) error {
 	}
 	return nil
 }
+
+// HasOutdatedConfirmation is NeedsConfirmation, but false if no server was ever confirmed, or an administrator has deleted the record.
+func HasOutdatedConfirmation(ctx context.Context, conn *pgx.Conn) (isOutdated bool, err error) {
+	if isNeeded, err := NeedsConfirmation(ctx, conn); err != nil || !isNeeded {
+		return false, err
+	}
+	if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM cellshift.confirmed_server)").Scan(&isOutdated); err != nil {
+		return false, fmt.Errorf("read cellshift.confirmed_server: %w", err)
+	}
+	return isOutdated, nil
+}

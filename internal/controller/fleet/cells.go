@@ -74,8 +74,19 @@ func (f *Fleet) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest
 		return f.recordCell(ctx, checked.session, checked.schema, checked.access, isIsolated)
 	}, func(checked checkedCell) error {
 		failpoint.Reach("controller/after-cell-record")
+		deferred, err := f.adoptDeferredCells(ctx, checked.session)
+		if err != nil {
+			return err
+		}
+		if len(deferred.missingOwners) > 0 && deferred.rows[name] != nil {
+			response.Problems = append(slices.Clone(checked.warnings), deferred.describeWait())
+			return nil
+		}
 		if err := f.setUpCell(ctx, checked.session, GetSessionDSN(checked.access)); err != nil {
 			return fmt.Errorf("set up cell %s (repeat `cellshift cell add`, or undo it with `cellshift cell remove`): %w", name, err)
+		}
+		if err := f.setUpDeferredCells(ctx, deferred, name); err != nil {
+			return err
 		}
 		response.Problems = slices.Concat(checked.warnings, listSchemaWarnings(ctx, checked.session, checked.schema), f.waitForReplicas(ctx, []string{name}, false))
 		return nil

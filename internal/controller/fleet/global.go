@@ -138,7 +138,11 @@ func (f *Fleet) checkNewReplica(ctx context.Context, s session, config *tenancy.
 	if string(home) == s.name {
 		return nil
 	}
-	if f.listDSNs()[home] == "" {
+	isHomeDeferred, err := f.isDeferredCell(ctx, string(home))
+	if err != nil {
+		return err
+	}
+	if f.listDSNs()[home] == "" && !isHomeDeferred {
 		return authority.NewError(authority.ErrInvalidState,
 			"the global tables would be read-only on cell %s, and their home %s is not registered: add that cell first, or correct global_home in the tenancy file", s.name, home)
 	}

@@ -1,0 +1,143 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
+)
+
+// deferredCells are the cells of a lost authority that have restarted since its last confirmation, and so can have been restored.
+// They stay in the state ADDING, without routes, while their fences name a cell that is not registered: a tenant can have moved there.
+type deferredCells struct {
+	// rows holds the fence rows by cell.
+	rows          map[string][]fence.Status
+	missingOwners []domain.CellName
+}
+
+// readDeferredRows returns the fence rows of the cell of s if it is a deferred cell, and otherwise nil.
+func (f *Fleet) readDeferredRows(ctx context.Context, s session) ([]fence.Status, error) {
+	if isInstalled, err := hasFenceSchema(ctx, s); err != nil || !isInstalled {
+		return nil, err
+	}
+	if isOutdated, err := fence.HasOutdatedConfirmation(ctx, s.Conn); err != nil || !isOutdated {
+		return nil, err
+	}
+	rows, err := fence.ListStatuses(ctx, s)
+	if err != nil || !slices.ContainsFunc(rows, func(row fence.Status) bool { return isOwning(row) && f.store.GetTenant(row.Tenant).GetEpoch() == 0 }) {
+		return nil, err
+	}
+	return rows, nil
+}
+
+func (f *Fleet) readDeferredRowsByName(ctx context.Context, name string) (rows []fence.Status, err error) {
+	record := f.store.Cells.Get(name)
+	if record.GetState() != authorityv1.CellState_CELL_STATE_ADDING {
+		return nil, nil
+	}
+	err = useRecord(ctx, name, record, func(s session) (err error) {
+		rows, err = f.readDeferredRows(ctx, s)
+		return err
+	})
+	return rows, err
+}
+
+func (f *Fleet) isDeferredCell(ctx context.Context, name string) (bool, error) {
+	rows, err := f.readDeferredRowsByName(ctx, name)
+	return rows != nil, err
+}
+
+// readDeferredCells uses added for its own cell. An unreachable cell in the state ADDING counts as not registered.
+func (f *Fleet) readDeferredCells(ctx context.Context, added session) (deferredCells, error) {
+	deferred := deferredCells{rows: map[string][]fence.Status{}}
+	isRegistered := map[domain.CellName]bool{"": true}
+	for name, entry := range f.store.Cells.List() {
+		var rows []fence.Status
+		var err error
+		switch {
+		case entry.Value.GetState() != authorityv1.CellState_CELL_STATE_ADDING:
+		case name == added.name:
+			rows, err = f.readDeferredRows(ctx, added)
+		default:
+			rows, err = f.readDeferredRowsByName(ctx, name)
+		}
+		if err != nil && (name == added.name || !errors.Is(err, ErrUnreachable)) {
+			return deferred, fmt.Errorf("read the fence of cell %s: %w", name, err)
+		}
+		isRegistered[domain.CellName(name)] = err == nil
+		if rows != nil {
+			deferred.rows[name] = rows
+		}
+	}
+	missingOwners := map[domain.CellName]bool{}
+	for _, rows := range deferred.rows {
+		for _, row := range rows {
+			if !isOwning(row) && !isRegistered[row.Owner] {
+				missingOwners[row.Owner] = true
+			}
+		}
+	}
+	deferred.missingOwners = slices.Sorted(maps.Keys(missingOwners))
+	return deferred, nil
+}
+
+// adoptDeferredCells routes each tenant of the deferred cells to the one with the highest epoch, unless an owner is missing.
+func (f *Fleet) adoptDeferredCells(ctx context.Context, added session) (deferredCells, error) {
+	deferred, err := f.readDeferredCells(ctx, added)
+	if err != nil || len(deferred.missingOwners) > 0 || len(deferred.rows) == 0 {
+		return deferred, err
+	}
+	rowsByCell := maps.Clone(deferred.rows)
+	if isInstalled, err := hasFenceSchema(ctx, added); err != nil {
+		return deferred, err
+	} else if isInstalled {
+		if rowsByCell[added.name], err = fence.ListStatuses(ctx, added); err != nil {
+			return deferred, err
+		}
+	}
+	highestEpochs := map[domain.TenantKey]domain.Epoch{}
+	for _, rows := range rowsByCell {
+		for _, row := range rows {
+			if isOwning(row) {
+				highestEpochs[row.Tenant] = max(highestEpochs[row.Tenant], row.Epoch)
+			}
+		}
+	}
+	for name, rows := range rowsByCell {
+		latestRows := slices.DeleteFunc(slices.Clone(rows), func(row fence.Status) bool { return !isOwning(row) || row.Epoch < highestEpochs[row.Tenant] })
+		if err := f.adoptRows(ctx, name, latestRows); err != nil {
+			return deferred, err
+		}
+	}
+	return deferred, f.store.Synchronize(ctx)
+}
+
+// setUpDeferredCells finishes `cell add` for the deferred cells other than addedName, unless an owner is missing.
+func (f *Fleet) setUpDeferredCells(ctx context.Context, deferred deferredCells, addedName string) error {
+	for _, name := range slices.Sorted(maps.Keys(deferred.rows)) {
+		if name == addedName || len(deferred.missingOwners) > 0 {
+			continue
+		}
+		record := f.store.Cells.Get(name)
+		if err := useRecord(ctx, name, record, func(s session) error { return f.setUpCell(ctx, s, GetSessionDSN(record)) }); err != nil {
+			return fmt.Errorf("set up cell %s (repeat `cellshift cell add` for it): %w", name, err)
+		}
+	}
+	return nil
+}
+
+func (deferred deferredCells) describeWait() *cellshiftv1.Problem {
+	return &cellshiftv1.Problem{
+		Check: "recovery",
+		Description: fmt.Sprintf("the tenants of cells %q have no routes yet: those servers have restarted, and can have missed a move to cells %q",
+			slices.Sorted(maps.Keys(deferred.rows)), deferred.missingOwners),
+		Remedy: "run `cellshift cell add` for the missing cells; if they are gone for good, " +
+			"run DELETE FROM cellshift.confirmed_server on each waiting cell as an administrator, and repeat its `cellshift cell add`",
+	}
+}
