@@ -11,3 +11,5 @@
 **Cost.** Each move to a lower share uses at least 1/256 of the remaining `integer` range. By calculation the guess ends after at most 700 such moves, and an undeclared column that does hold the IDs then fails with `22003`. An entry under `references` prevents that.
 
 **Test.** `test/bugs/histories/unrelated-integer-column-makes-bigint-ids-go-back.sh`.
+
+The tester of the fix reproduced that cost: `test/bugs/histories/moves-overflow-integer-copy-of-bigint-id.sh`, an expected failure. The fix stays, since the old bug gave wrong answers silently, and this one gives an error.
