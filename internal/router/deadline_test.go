@@ -39,10 +39,14 @@ func TestWaitForAPooledConnectionEndsAtTheBufferTimeout(t *testing.T) {
 func TestWaitInTheFenceCountsTowardsTheBufferTimeout(t *testing.T) {
 	f := newFixture(t, withShortBufferTimeout)
 	conn := f.connectClient("app@1")
-	f.executeSQL(conn, "CREATE FUNCTION increment() RETURNS int LANGUAGE sql AS $$"+incrementSQL+" RETURNING n$$; CREATE VIEW hidden_write AS SELECT increment()")
+	// On a slow machine, the opening of the backend can exceed the timeout.
+	executeUntilAccepted := func(sql string) {
+		require.Eventually(t, func() bool { return f.trySQL(conn, sql) == nil }, testTimeout, time.Millisecond, sql)
+	}
+	executeUntilAccepted("CREATE FUNCTION increment() RETURNS int LANGUAGE sql AS $$" + incrementSQL + " RETURNING n$$; CREATE VIEW hidden_write AS SELECT increment()")
 	f.beginMove()
 	for range 3 {
-		f.executeSQL(conn, "TABLE hidden_write")
+		executeUntilAccepted("TABLE hidden_write")
 	}
 	frozen := f.freezeTenant()
 	result := f.startSQL(conn, "TABLE hidden_write")

@@ -30,6 +30,7 @@ request_cutover
 wait
 expected_count=$(run_on_router "SELECT count(*) FROM event") || exit
 echo "rows that the writers have inserted: $expected_count"
+((expected_count > 0)) || exit
 is_moved_or_waiting() { [ "$(get_owner_cell)" = cell-2 ] || is_waiting_for 'depends on app.region'; }
 wait_until 90 is_moved_or_waiting || exit
 expect_equal "events with the label" "$expected_count" "$(run_on_router "SET app.region = eu" "SET enable_seqscan = off" "SELECT count(*) FROM event WHERE get_label(title) = 'eu-late'")"

@@ -26,4 +26,5 @@ wait_for_row "pg_stat_activity WHERE usename = 'app' AND wait_event = 'PgSleep'"
 [ "${CONTROL:-}" = 1 ] || cellshift move cutover 1 --timeout 30s >/dev/null 2>&1
 touch "$work_directory/stop"; wait "$reader_pid"
 expect_equal "the position" 1 "$(sed 's/^ERROR:  40001$/1/' "$work_directory/result")"
+[ "${CONTROL:-}" = 1 ] || require_phase moved
 finish_case

@@ -18,8 +18,9 @@ class Migration(migrations.Migration):
     dependencies = [("tracker", "0001_initial")]
     operations = [migrations.RunSQL("UPDATE tracker_project SET name = 'migrated'")]
 PYTHON
-if ! cellshift migrate -- "$PYTHON" -m django migrate --skip-checks; then
+if ! cellshift migrate -- "$PYTHON" -m django migrate --skip-checks >output.log 2>&1; then
   is_control && exit
+  expect_match "error of the command" "has connected to a router" "$(cat output.log)"
   finish_case
 fi
 for tenant in 1 2; do

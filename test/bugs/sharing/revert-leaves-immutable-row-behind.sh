@@ -2,6 +2,7 @@
 # After its move, tenant 1 uploads a blob whose content tenant 2 has on the old cell under another ID. It references the blob again after a revert.
 # Expected: the reference is accepted, also if the revert is refused for that row. CONTROL=1 uploads other content.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../documented/helpers.bash"
 start_cluster
 create_fixture
 run_on_cells "CREATE TABLE blob(id bigint PRIMARY KEY, digest text UNIQUE); CREATE TABLE file(id bigint PRIMARY KEY, org int NOT NULL, blob_id bigint REFERENCES blob)"

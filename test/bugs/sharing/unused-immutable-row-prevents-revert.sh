@@ -2,6 +2,7 @@
 # After its move, tenant 1 uploads a blob and deletes its file again. Tenant 2 has uploaded the same content on the old cell, under another ID.
 # Expected: the revert names the row, which cannot arrive, and succeeds after its printed remedy. CONTROL=1 uploads other content.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../documented/helpers.bash"
 start_cluster
 create_fixture
 run_on_cells "CREATE TABLE blob(id bigint PRIMARY KEY, digest text UNIQUE); CREATE TABLE file(id bigint PRIMARY KEY, org int NOT NULL, blob_id bigint REFERENCES blob)"
