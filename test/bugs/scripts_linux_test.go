@@ -135,7 +135,7 @@ func runScript(t *testing.T, scriptPath string, environment []string) scriptResu
 		}
 	})
 	require.NoError(t, ctx.Err(), "the script did not end within %s", scriptTimeout)
-	require.False(t, strings.Contains(string(output), ": command not found"), "the script calls a missing command or function")
+	require.NotContains(t, string(output), ": command not found", "the script calls a missing command or function")
 	return scriptResult{exitCode: command.ProcessState.ExitCode(), failedLabels: parseFailedLabels(string(output))}
 }
 
