@@ -38,10 +38,6 @@ BEGIN
     END IF;
 END $$;
 
--- Held in shared mode by a transaction that has removed a key of a reference table during the tenant's import.
-CREATE OR REPLACE FUNCTION cellshift.get_removal_lock(tenant_key text) RETURNS bigint
-LANGUAGE sql IMMUTABLE RETURN cellshift.get_named_lock('reference removal ' || tenant_key COLLATE "C");
-
 -- The key of an absent row image is NULL.
 CREATE OR REPLACE FUNCTION cellshift.guard_reference_row(root oid, old_key text[], new_key text[]) RETURNS void
 LANGUAGE plpgsql AS $$

@@ -55,6 +55,7 @@ func newConsumerFixture(t *testing.T) *consumerFixture {
 	// The creation of a slot waits for the open transactions of the whole server.
 	server := pgtest.NewServer(t, pgtest.Options{})
 	f := &consumerFixture{t: t, database: server.NewDatabase(t), lease: fence.Lease{Tenant: "1", Epoch: 1}, copiedItems: map[int]int{}}
+	f.database.AdminDSN += "&connect_timeout=60" // As for a shared server. A mover repeats a login that times out, and this fixture does not.
 	f.source, f.target = installFence(t, f.database, "cell-1"), installFence(t, server.NewDatabase(t), "cell-2")
 	require.NoError(t, fence.Register(t.Context(), f.source, []fence.Status{{Tenant: "1", State: fence.StateActive, Epoch: 1}}))
 	identity, err := pg.GetIdentity(t.Context(), f.source)
