@@ -11,3 +11,5 @@
 **Cost.** Only for sequences with `CACHE`: a cutover waits for the target's transactions that have used one, and without end if ones above 500 ms always overlap. Each attempt can block `nextval` for 500 ms.
 
 **Tests.** `test/bugs/histories/cached-sequence-values-make-ids-go-back.sh`, `TestCheckOrderFailsUntilCachedValuesAreDiscarded`.
+
+**A regression that remains.** The tester of the fix found that each retry of two opposite moves grants new shares, about 5% of an `integer` range in 40 s. The fix stays, because the old bug needed only one move. Discarding the caches before the grant was not tried. The expected failure is `histories/waiting-opposite-moves-consume-integer-range.sh`.

@@ -11,3 +11,5 @@
 **Cost and limits.** A cutover waits for such a transaction. A session without a tenant is not covered.
 
 **Test.** `histories/late-tenant-sequence-stays-behind.sh` and `TestTenantCreatesNoSequenceAfterTheSeal`.
+
+The tester of the fix found that a direct client gets this refusal as `P0004`, because the event trigger's own handler counts as the application's. The expected failure is `clients/late-create-sequence-returns-assert-failure.sh`.

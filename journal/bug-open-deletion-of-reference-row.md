@@ -13,3 +13,5 @@
 **Cost and limits.** Any such transaction delays the cutover until it ends. The check runs beside the final round, so it misses a deletion that begins between the two, of a row that only the final round references. Built-in and `local` rows take no such lock.
 
 **Test.** `documented/open-deletion-on-target-breaks-foreign-key.sh`.
+
+The tester of the fix found that a deletion which begins on the source before the cutover takes no lock, so a revert does not wait for it. No fix was tried. The expected failure is `documented/open-deletion-on-source-breaks-foreign-key-at-revert.sh`.

@@ -4,12 +4,11 @@
 
 **Cause.** The fence refused only the 2^32 positions after the share.
 
-**Fix.** It refuses every position outside the share, and the controllers' frequent check of the reserves notices them all. A transaction's own `TRUNCATE ... RESTART IDENTITY` is exempt, as its `ALTER SEQUENCE ... RESTART` was.
+**Attempt, undone.** It refuses every position outside the share, and the controllers' frequent check of the reserves notices them all. A transaction's own `TRUNCATE ... RESTART IDENTITY` is exempt, as its `ALTER SEQUENCE ... RESTART` was.
 
 **Rejected by reasoning.** Refusing only the other cells' shares would miss a moved tenant's IDs from before `cell add`.
 
-**Cost.** After such a reset, the table's inserts fail with `2200H` until the next grant, which needs a controller. A transaction that calls such a `setval` and then inserts fails each time.
+**Why it was undone.** A transaction that called such a `setval` and then inserted failed each time. The tester of the fix also showed that the new grant needs the sequence's lock,
+so one open transaction stopped the table's inserts for all tenants, without any move. That is worse than a duplicate across cells, which loses nothing and which a move reports.
 
-**Remainder.** The inserts of a transaction that has itself restarted the sequence are not checked.
-
-**Tests.** `test/bugs/clients/sequence-reset-issues-other-cells-ids.sh`, `TestInsertAfterSequenceResetIsRefusedUntilNextGrant`.
+**Tests,** under test/bugs/clients: `sequence-reset-beside-open-transaction-stops-inserts.sh`, and the expected failure `sequence-reset-issues-other-cells-ids.sh`.

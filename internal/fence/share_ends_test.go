@@ -79,23 +79,6 @@ func TestInsertPastShareIsRefusedUntilNextGrant(t *testing.T) {
 	}
 }
 
-func TestInsertAfterSequenceResetIsRefusedUntilNextGrant(t *testing.T) {
-	t.Parallel()
-	f := newShareFixture(t, "CREATE TABLE ticket (id bigserial PRIMARY KEY, org_id bigint)")
-	for _, resetSQL := range []string{
-		"SELECT setval(sequence_name, first_value - 100) FROM cellshift.sequence_share",
-		"SELECT setval(sequence_name, last_value + (1::int8 << 40)) FROM cellshift.sequence_share",
-		"ALTER SEQUENCE ticket_id_seq RESTART",
-	} {
-		f.execute(f.admin, resetSQL)
-		f.requireExceededShare(ticketInsert)
-		require.True(t, f.hasLowReserve(), resetSQL)
-		require.NoError(t, f.assignShares("cell-1"))
-		require.False(t, f.hasLowReserve(), resetSQL)
-		f.execute(f.app, ticketInsert)
-	}
-}
-
 func TestOpenTransactionInsertsAfterShareIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := newShareFixture(t, ticketTable)
@@ -118,7 +101,6 @@ func TestMigrationOfSequenceCanInsert(t *testing.T) {
 	t.Parallel()
 	f := newShareFixture(t, ticketTable)
 	f.execute(f.app, "ALTER SEQUENCE ticket_id_seq RESTART 1000000000;"+ticketInsert)
-	f.execute(f.app, "TRUNCATE ticket RESTART IDENTITY;"+ticketInsert+"; DELETE FROM ticket")
 	f.execute(f.app, "DROP SEQUENCE ticket_id_seq CASCADE; INSERT INTO ticket VALUES (1, 1)")
 }
 

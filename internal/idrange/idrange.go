@@ -7,7 +7,7 @@
 // delayed call can therefore waste a range, but cannot cause an overlap.
 //
 // A share is applied with setval, and replaced when a quarter of it is left. Its end is not a
-// MAXVALUE: the fence refuses inserts while a sequence is outside the share.
+// MAXVALUE: the fence refuses inserts while a sequence is past it.
 package idrange
 
 import (

@@ -1,8 +1,8 @@
--- Refuses inserts while a sequence of their table is outside the cell's share, where it issues the IDs of another cell.
+-- Refuses inserts while a sequence of their table is past the end of the cell's share, where it issues the IDs of another cell.
 -- As with the filter, sessions read the shares as constants in cached plans, whatever their snapshot.
 
 -- Package idrange replaces this function in the transaction that moves a sequence to a new share. The result maps a
--- table's OID to an array with one object per sequence: its OID and name, and its share from low_value to high_value.
+-- table's OID to an array with one object per sequence: its OID and name, and the refused positions from low_value to high_value.
 DO $$
 BEGIN
     IF to_regproc('cellshift.get_share_ends') IS NULL THEN
@@ -19,7 +19,7 @@ BEGIN
         WHERE sequence_oid::regclass::text = sequence_name);
 END $$;
 
--- Returns a sequence of share_ends that is outside its share, or NULL. has_table_privilege is NULL for a dropped one.
+-- Returns a sequence of share_ends that is at a refused position, or NULL. has_table_privilege is NULL for a dropped one.
 CREATE OR REPLACE FUNCTION cellshift.find_exceeded_share(share_ends bigint[]) RETURNS oid
 LANGUAGE plpgsql STRICT AS $$
 DECLARE
@@ -28,7 +28,7 @@ DECLARE
 BEGIN
     FOREACH share_end SLICE 1 IN ARRAY share_ends LOOP
         last_value := CASE WHEN pg_catalog.has_table_privilege(share_end[1]::pg_catalog.oid, 'SELECT') THEN pg_catalog.pg_sequence_last_value(share_end[1]::pg_catalog.oid) END;
-        IF last_value OPERATOR(pg_catalog.<) share_end[2] OR last_value OPERATOR(pg_catalog.>) share_end[3] THEN
+        IF last_value OPERATOR(pg_catalog.>=) share_end[2] AND last_value OPERATOR(pg_catalog.<=) share_end[3] THEN
             RETURN share_end[1];
         END IF;
     END LOOP;
@@ -49,13 +49,12 @@ BEGIN
     EXCEPTION WHEN SQLSTATE 'CS006' THEN
         NULL;
     END;
-    -- No controller can see this transaction's RESTART before its commit, so a repetition would fail as well. That of TRUNCATE changes only pg_class.
+    -- No controller can see this transaction's RESTART before its commit, so a repetition would fail as well.
     IF sequence_oid IS NULL OR EXISTS (
-        SELECT FROM (SELECT xmin FROM pg_sequence WHERE seqrelid = sequence_oid UNION ALL SELECT xmin FROM pg_class WHERE oid = sequence_oid) AS definition
-        WHERE CASE WHEN age(xmin) <= 0 THEN pg_xact_status(cellshift.widen_xid(xmin)) = 'in progress' END) THEN
+        SELECT FROM pg_sequence WHERE seqrelid = sequence_oid AND CASE WHEN age(xmin) <= 0 THEN pg_xact_status(cellshift.widen_xid(xmin)) = 'in progress' END) THEN
         RETURN false;
     END IF;
-    RAISE EXCEPTION 'sequence % is outside this cell''s share, so another cell can have its values', sequence_oid::regclass
+    RAISE EXCEPTION 'sequence % is past the end of this cell''s share, so another cell can have its values', sequence_oid::regclass
         USING ERRCODE = 'sequence_generator_limit_exceeded', HINT = 'Repeat the transaction when the controllers have granted a new share. `cellshift cell list` shows their errors.';
 END $$;
 

@@ -13,7 +13,7 @@ cellshift move start 1 --to cell-2 --wait --timeout 60s >/dev/null 2>&1 || exit
 reset_sql="SELECT setval(pg_get_serial_sequence('proj', 'id'), coalesce(max(id), 1), max(id) IS NOT NULL) FROM proj"
 is_control && reset_sql="SELECT 1"
 insert_sql="INSERT INTO proj(org, path) VALUES (1, 'new')"
-run_on_router "$reset_sql" "$insert_sql" >/dev/null || wait_until 30 run_on_router "$insert_sql" || exit
+run_on_router "$reset_sql; $insert_sql" >/dev/null || wait_until 30 run_on_router "$insert_sql" || exit
 new_id=$(run_on_router "SELECT id FROM proj WHERE path = 'new'") || exit
 expect_equal "rows of tenant 2 with the new ID" 0 "$(run_on_source "SELECT count(*) FROM proj WHERE org = 2 AND id = $new_id")"
 cellshift move revert 1 --timeout 40s 2>&1 | tail -3
