@@ -101,6 +101,7 @@ func TestMigrationOfSequenceCanInsert(t *testing.T) {
 	t.Parallel()
 	f := newShareFixture(t, ticketTable)
 	f.execute(f.app, "ALTER SEQUENCE ticket_id_seq RESTART 1000000000;"+ticketInsert)
+	f.execute(f.app, "TRUNCATE ticket RESTART IDENTITY;"+ticketInsert+"; DELETE FROM ticket")
 	f.execute(f.app, "DROP SEQUENCE ticket_id_seq CASCADE; INSERT INTO ticket VALUES (1, 1)")
 }
 

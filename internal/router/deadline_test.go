@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router"
 )
 
@@ -41,7 +42,9 @@ func TestWaitInTheFenceCountsTowardsTheBufferTimeout(t *testing.T) {
 	conn := f.connectClient("app@1")
 	// On a slow machine, the opening of the backend can exceed the timeout.
 	executeUntilAccepted := func(sql string) {
-		require.Eventually(t, func() bool { return f.trySQL(conn, sql) == nil }, testTimeout, time.Millisecond, sql)
+		for err := f.trySQL(conn, sql); err != nil; err = f.trySQL(conn, sql) {
+			require.True(t, pg.HasCode(err, pgerrcode.SerializationFailure, pgerrcode.CannotConnectNow), "%s: %v", sql, err)
+		}
 	}
 	executeUntilAccepted("CREATE FUNCTION increment() RETURNS int LANGUAGE sql AS $$" + incrementSQL + " RETURNING n$$; CREATE VIEW hidden_write AS SELECT increment()")
 	f.beginMove()
