@@ -22,7 +22,10 @@
 ## Still open
 
 - The write is kept, not applied.
-- The comparison has the numbers of inserted and deleted rows, and each updated column with its numeric difference. It misses a write that the owner makes with another value, or to another row of that table.
+- The comparison has the numbers of inserted and deleted rows, and each updated column with its numeric difference. It misses a write that the owner makes to another row of that table.
+- Other updated values are compared if both cells began with an equal row, and only deterministic triggers name the column (`sharing/trigger-write-with-other-text-value-is-not-reported`, `TestOtherValueIsAConflictIfTheTriggerIsDeterministic`).
+  That costs one query of the triggers' sources for each comparison. Any one common result suffices, because an exempt copy starts each of several deletions from the same row.
+  A trigger that also calls `now()` can pass it to any column through a variable, so its values stay uncompared (`sharing/other-value-of-trigger-with-clock-is-not-reported`, an expected failure).
 - After the purge, an `UPDATE` matches no row, so nothing is recorded. That is so for any statement that joins two tenants on different cells.
 
 ## Regressions that a tester found
