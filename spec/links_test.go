@@ -1,6 +1,8 @@
 package spec
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +14,7 @@ type linkVariant string
 
 const (
 	plainLinks        linkVariant = "MAX_WRITES=3"
+	longerHistories   linkVariant = "MAX_WRITES=4"
 	plainFallbacks    linkVariant = "READY FALLBACK_KEYS=6 MAX_WRITES=2"
 	ancestorFallbacks linkVariant = "READY FALLBACK_KEYS=2 MAX_WRITES=2"
 	enforcedFallbacks linkVariant = "READY FOREIGN_KEYS=3 FALLBACK_KEYS=6 MAX_WRITES=2"
@@ -44,7 +47,7 @@ func (variant linkVariant) searchModel(t *testing.T, defines ...string) string {
 
 func TestChangingLinksLoseNoRow(t *testing.T) {
 	t.Parallel()
-	for variant := range linkGuards {
+	for _, variant := range slices.AppendSeq([]linkVariant{longerHistories}, maps.Keys(linkGuards)) {
 		t.Run(string(variant), func(t *testing.T) {
 			t.Parallel()
 			report := variant.searchModel(t)
