@@ -3,12 +3,15 @@ package direct_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -24,14 +27,14 @@ func TestMain(m *testing.M) { testcluster.Main(m) }
 
 const incrementSQL = "UPDATE counter SET n = n + 1 WHERE org_id = $1"
 
-func newClient(t *testing.T, cluster *testcluster.Cluster, retryTimeout time.Duration) *direct.Client {
+func newClient(t *testing.T, cluster *testcluster.Cluster, retryTimeout time.Duration, settings ...string) *direct.Client {
 	t.Helper()
 	address, err := url.Parse(string(cluster.GetAppDSN(1)))
 	require.NoError(t, err)
 	password, _ := address.User.Password()
 	client, err := direct.New(direct.Config{
 		Endpoints: cluster.GetClientConfig().Endpoints, Token: cluster.Token, RetryTimeout: retryTimeout,
-		ConnectionSettings: "user=app sslmode=disable password=" + password,
+		ConnectionSettings: "user=app sslmode=disable password=" + password + " " + strings.Join(settings, " "),
 	})
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
@@ -49,7 +52,7 @@ func TestClient(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.WithSingleNodes())
 	cluster.ExecOnCells("CREATE TABLE org (id int PRIMARY KEY); CREATE TABLE counter (id int PRIMARY KEY, org_id int, n int DEFAULT 0)")
-	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO org SELECT generate_series(1, 6); INSERT INTO counter SELECT id, id FROM org")
+	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO org SELECT generate_series(1, 7); INSERT INTO counter SELECT id, id FROM org")
 	cluster.RegisterCells("root: {table: public.org, key: id}\ndefault_columns: [org_id]")
 	client := newClient(t, cluster, testcluster.Timeout)
 	ctx := t.Context()
@@ -115,6 +118,74 @@ func TestClient(t *testing.T) {
 		require.Zero(t, pgtest.QueryValue[int](t, cluster.GetAppDSN(1), "SELECT n FROM counter WHERE org_id = 4"))
 		require.Equal(t, connect.CodeNotFound, connect.CodeOf(increment(ctx, client, "99")))
 	})
+
+	for name, hasLaterStatement := range map[string]bool{"a statement": true, "COMMIT": false} {
+		t.Run("session that is terminated before "+name+" is retried", func(t *testing.T) {
+			const valueSQL = "SELECT n FROM counter WHERE org_id = 4"
+			expected, callCount := pgtest.QueryValue[int](t, cluster.GetAppDSN(1), valueSQL)+1, 0
+			work := func(tx pgx.Tx) error {
+				_, err := tx.Exec(ctx, incrementSQL, 4)
+				if callCount++; callCount == 1 {
+					pgtest.Exec(t, cluster.GetAdminDSN(1), fmt.Sprintf("SELECT pg_terminate_backend(%d, 60000)", tx.Conn().PgConn().PID()))
+				}
+				if err == nil && hasLaterStatement {
+					_, err = tx.Exec(ctx, "SELECT")
+				}
+				return err
+			}
+			require.NoError(t, client.RunTransaction(ctx, "4", pgx.TxOptions{}, work))
+			callCount = 0
+			err := newClient(t, cluster, time.Nanosecond).RunTransaction(ctx, "4", pgx.TxOptions{}, work)
+			require.True(t, direct.IsRefused(err), "the error after RetryTimeout is %v", err)
+			require.Equal(t, expected, pgtest.QueryValue[int](t, cluster.GetAppDSN(1), valueSQL))
+		})
+	}
+
+	t.Run("session that is terminated during COMMIT is not retried", func(t *testing.T) {
+		callCount := 0
+		err := client.RunTransaction(ctx, "4", pgx.TxOptions{}, func(tx pgx.Tx) error {
+			callCount++
+			_, err := tx.Exec(ctx, "DECLARE evaluated_at_commit CURSOR WITH HOLD FOR SELECT pg_terminate_backend(pg_backend_pid()), pg_sleep(60)")
+			return err
+		})
+		require.True(t, pg.HasCode(err, pgerrcode.AdminShutdown), "the error is %v", err)
+		require.False(t, direct.IsRefused(err))
+		require.Equal(t, 1, callCount)
+	})
+
+	for _, level := range []pgx.TxIsoLevel{pgx.ReadCommitted, pgx.RepeatableRead} {
+		t.Run("frozen tenant leaves the pool to its neighbour at "+string(level), func(t *testing.T) {
+			cluster := cluster.ForTest(t)
+			cluster.MustRun("move", "start", "7", "--to", "cell-2", "--cutover", "manual")
+			defer cluster.MustRun("move", "abort", "7")
+			cluster.MustRun("move", "wait", "7", "--phase", "ready")
+			freeze := pgtest.Connect(t, cluster.GetAdminDSN(1))
+			_, err := freeze.Exec(ctx, "SELECT pg_advisory_lock(cellshift.get_write_lock('7'))")
+			require.NoError(t, err)
+			client := newClient(t, cluster, testcluster.Timeout, "pool_max_conns=1")
+			maxWaits := make(chan string, 2)
+			var writer errgroup.Group
+			writer.Go(func() error {
+				defer close(maxWaits)
+				return client.RunTransaction(ctx, "7", pgx.TxOptions{IsoLevel: level}, func(tx pgx.Tx) error {
+					var maxWait string
+					readErr := tx.QueryRow(ctx, "SELECT concat(current_setting('cellshift.max_wait_ms', true))").Scan(&maxWait)
+					select {
+					case maxWaits <- maxWait:
+					default:
+					}
+					_, err := tx.Exec(ctx, incrementSQL, 7)
+					return errors.Join(readErr, err)
+				})
+			})
+			// The settings bound the time for which an attempt holds the connection, which a loaded machine cannot measure.
+			firstMaxWaits := []string{<-maxWaits, <-maxWaits}
+			neighbourErr := increment(ctx, client, "4")
+			pg.Close(freeze)
+			require.NoError(t, errors.Join(neighbourErr, writer.Wait()))
+			require.Equal(t, []string{"100", "0"}, firstMaxWaits)
+		})
+	}
 
 	t.Run("restart of a cell outdates the cached routes", func(t *testing.T) {
 		cluster := cluster.ForTest(t)

@@ -3,6 +3,7 @@ package direct
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/backoff"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -20,6 +22,9 @@ const (
 	maxRetryDelay = 100 * time.Millisecond
 	// refreshTimeout bounds a lookup for which a cached route exists.
 	refreshTimeout = time.Second
+	// initialMaxWait bounds a statement's wait in the fence, during which it holds a connection that other tenants may need.
+	// It covers an ordinary pause. The rest of a longer one is spent between attempts, without a connection.
+	initialMaxWait = 100 * time.Millisecond
 )
 
 var (
@@ -27,12 +32,22 @@ var (
 	errRerouted  = errors.New("the tenant has left the cell, which has not begun the transaction")
 )
 
-// IsRefused reports whether err is a refusal by a cell's fence. Nothing of the
-// transaction was applied, and it can be run again.
+// IsRefused reports whether err is a refusal by a cell's fence, or the termination of the session before its COMMIT,
+// with which a cutover cancels a long writer. Nothing of the transaction was applied, and it can be run again.
 func IsRefused(err error) bool {
+	_, isRefusal := parseRefusal(err)
+	return isRefusal || errors.Is(err, errTerminated)
+}
+
+func parseRefusal(err error) (fence.Refusal, bool) {
 	serverError, _ := errors.AsType[*pgconn.PgError](err)
-	_, isRefusal := fence.ParseRefusal(serverError)
-	return isRefusal
+	return fence.ParseRefusal(serverError)
+}
+
+// isWaitTimeout reports whether err ends a statement's wait for a freeze, or for the confirmation of a server.
+func isWaitTimeout(err error) bool {
+	refusal, _ := parseRefusal(err)
+	return refusal.State == fence.StateFrozen || refusal.State == fence.StateUnconfirmed
 }
 
 // RunTransaction calls work in a transaction on the tenant's cell, and commits if work returns
@@ -48,8 +63,13 @@ func (client *Client) RunTransaction(ctx context.Context, tenant string, options
 	if err != nil {
 		return err
 	}
+	maxWait := initialMaxWait
 	for retryIndex := 0; ; retryIndex++ {
-		isRetryable, err := client.runAttempt(ctx, current, options, work)
+		isRetryable, err := client.runAttempt(ctx, current, options, maxWait, work)
+		if maxWait > 0 && isWaitTimeout(err) {
+			// The retries replace the fence's own wait, so they last as long, whatever Config.RetryTimeout is.
+			deadline, maxWait = time.Now().Add(max(time.Until(deadline), domain.MaxWriteWait-maxWait)), 0
+		}
 		if !isRetryable || ctx.Err() != nil || time.Now().After(deadline) && !errors.Is(err, errRestarted) && !errors.Is(err, errRerouted) {
 			return err
 		}
@@ -110,14 +130,15 @@ func (client *Client) beginTransaction(ctx context.Context, current route, optio
 
 // runAttempt checks ownership with BEGIN and again with COMMIT, which costs no round trip. The
 // second check covers a transaction that has only read while the tenant moved.
-func (client *Client) runAttempt(ctx context.Context, current route, options pgx.TxOptions, work func(pgx.Tx) error) (isRetryable bool, err error) {
+func (client *Client) runAttempt(ctx context.Context, current route, options pgx.TxOptions, maxWait time.Duration, work func(pgx.Tx) error) (isRetryable bool, err error) {
+	maxWaitSQL := "; SET LOCAL cellshift.max_wait_ms = " + strconv.FormatInt(maxWait.Milliseconds(), 10)
 	check := "SELECT cellshift.check_owner(" + pg.QuoteLiteral(current.tenant) + ")"
-	options.BeginQuery, options.CommitQuery = formatBegin(options)+"; "+check, check+"; COMMIT"
+	options.BeginQuery, options.CommitQuery = formatBegin(options)+maxWaitSQL+"; "+check, check+"; COMMIT"
 	isCheckSeparate := current.pool.usesTransactionSnapshot(options.IsoLevel)
 	if isCheckSeparate {
 		// The check would take the transaction's snapshot, which must follow a LOCK of work. Both transactions have the same start time.
-		options.BeginQuery = "BEGIN ISOLATION LEVEL READ COMMITTED; " + check + "; COMMIT; " + formatBegin(options) +
-			"; SET LOCAL cellshift.checked_tenant = " + pg.QuoteLiteral(current.tenant)
+		options.BeginQuery = "BEGIN ISOLATION LEVEL READ COMMITTED" + maxWaitSQL + "; " + check + "; COMMIT; " + formatBegin(options) +
+			"; SET LOCAL cellshift.checked_tenant = " + pg.QuoteLiteral(current.tenant) + maxWaitSQL
 	}
 	tx, err := client.beginTransaction(ctx, current, options)
 	if err != nil {
@@ -129,7 +150,7 @@ func (client *Client) runAttempt(ctx context.Context, current route, options pgx
 	}
 	err = work(tx)
 	if err == nil {
-		err = tx.Commit(ctx)
+		err = commitTransaction(ctx, tx)
 		return IsRefused(err), err
 	}
 	if IsRefused(err) {
@@ -144,6 +165,9 @@ func (client *Client) runAttempt(ctx context.Context, current route, options pgx
 	}
 	if errors.Is(tx.Rollback(ctx), pgx.ErrTxClosed) {
 		return false, err // work has ended the transaction itself, and may have committed.
+	}
+	if err := markTermination(err); IsRefused(err) {
+		return true, err
 	}
 	if _, checkError := current.pool.Exec(ctx, check); checkError != nil {
 		return IsRefused(checkError) || isUnavailable(checkError), checkError
