@@ -18,4 +18,4 @@ Sealing only that tenant would serve the neighbours sooner, but a later rollback
 
 **A wrong guess.** The first script killed the target. A restarted target cannot activate, so the tenant was rolled back, and the insert survived.
 
-**Not covered.** A router that is cut off from the controllers trusts an unconfirmed server if no other cell has a later epoch, which a target has only from its activation.
+Routers had [the same gap](bug-router-trusts-source-before-activation.md).

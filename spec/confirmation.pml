@@ -1,6 +1,7 @@
 /*
  * One attempt whose source can be restored at any step, and the controller's confirmation of each new server
  * (internal/controller/fleet/confirmation.go). A client without a router uses the source only while it is confirmed.
+ * A router without the controllers uses it after a check of its own (internal/router/pool/open_attempts.go).
  */
 #define NO_GUARD 0
 #define REQUIRE_CONFIRMATION 1  /* a server refuses every tenant from its start to its confirmation */
@@ -9,6 +10,8 @@
 #define CHECK_COMMITTED 4       /* nor while an owning row lacks a committed attempt that is not completed */
 #define CHECK_UNDECIDED 5       /* nor an undecided one */
 #define CONFIRM_IN_SESSION 6    /* the confirmation is written in the session that has read the rows */
+#define CHECK_BEGUN_ATTEMPT 7   /* a router does not use a source without a record of an attempt that the target has begun */
+#define READ_ATTEMPT_FIRST 8    /* it reads the target's attempt before its epoch */
 #ifndef REMOVED
 #define REMOVED NO_GUARD
 #endif
@@ -20,7 +23,7 @@ mtype attempt = NO_ATTEMPT;
 bool is_sealed;
 bool is_unsealed;       /* the source's row records the attempt's unseal */
 bool has_sealed, is_void, is_target_active;
-byte incarnation, confirmed_incarnation;
+byte incarnation, confirmed_incarnation, routed_incarnation;
 
 proctype run_attempt() {
     do
@@ -64,10 +67,31 @@ proctype confirm_server() {
     od
 }
 
+#define IS_BEGUN (attempt != NO_ATTEMPT && !is_void && !is_target_active)
+
+proctype check_server_in_router() {
+    byte session;
+    bool saw_attempt, saw_later_epoch;
+
+    do
+    :: session = incarnation;
+        if
+        :: REMOVED == READ_ATTEMPT_FIRST -> saw_later_epoch = is_target_active; saw_attempt = IS_BEGUN
+        :: else -> saw_attempt = IS_BEGUN; saw_later_epoch = is_target_active
+        fi;
+        if
+        :: d_step {
+            session == incarnation && (is_sealed || !saw_later_epoch && GUARD(CHECK_BEGUN_ATTEMPT, !saw_attempt || is_unsealed)) ->
+            routed_incarnation = incarnation }
+        :: skip
+        fi
+    od
+}
+
 proctype check_invariants() {
-    assert(!is_target_active || is_sealed || !GUARD(REQUIRE_CONFIRMATION, confirmed_incarnation == incarnation))
+    assert(!is_target_active || is_sealed || !GUARD(REQUIRE_CONFIRMATION, confirmed_incarnation == incarnation || routed_incarnation == incarnation))
 }
 
 init {
-    atomic { run check_invariants(); run run_attempt(); run restore_source(); run confirm_server() }
+    atomic { run check_invariants(); run run_attempt(); run restore_source(); run confirm_server(); run check_server_in_router() }
 }

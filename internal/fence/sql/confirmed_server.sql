@@ -43,6 +43,21 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
         WHERE ownership.epoch < known.epoch AND cellshift.get_state(ownership.tenant) IN ('active', 'exporting'))
 $$;
 
+-- For the same check, on the other cells: the positions in tenant_keys with an attempt that may still activate this cell. A target's epoch rises only then.
+CREATE OR REPLACE FUNCTION cellshift.find_begun_attempts(tenant_keys text[]) RETURNS TABLE (key_position bigint, attempt bigint)
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT known.position, begun_attempt FROM unnest(tenant_keys) WITH ORDINALITY AS known(tenant, position)
+    JOIN cellshift.ownership ON ownership.tenant = known.tenant COLLATE "C" JOIN cellshift.lease ON lease.tenant = ownership.tenant
+    WHERE state = 'importing' AND begun_attempt > coalesce(voided_attempt, -1)
+$$;
+
+-- True if the server would accept a write of one of tenant_keys, and has no record of the end of its attempt. A restore can have removed that attempt's seal.
+CREATE OR REPLACE FUNCTION cellshift.can_lack_seal(tenant_keys text[], attempts bigint[]) RETURNS boolean
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT EXISTS (SELECT FROM unnest(tenant_keys, attempts) AS known(tenant, attempt) LEFT JOIN cellshift.lease ON lease.tenant = known.tenant COLLATE "C"
+        WHERE known.attempt > greatest(aborted_attempt, activated_attempt, -1) AND coalesce(cellshift.get_state(known.tenant), 'active') IN ('active', 'exporting'))
+$$;
+
 -- True once a standby streams, and has replayed all that it knew of at the call. A cutover waits until each listed standby has received its seal.
 CREATE OR REPLACE FUNCTION cellshift.wait_for_received_wal(deadline timestamptz) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

@@ -16,6 +16,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/routes"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 )
 
 // epochQueryInterval separates the queries to a cell that has not answered.
@@ -68,11 +69,15 @@ func (p *Pool) checkServerStart(backend *Backend) error {
 func (p *Pool) checkRoutes(backend *Backend) error {
 	group := p.catalog.group
 	var silentCells []domain.CellName
-	if !group.routes.IsCurrent() {
-		silentCells = group.findLaterEpochs(p.ctx, p.target, nil)
+	var attempts *openAttempts
+	if group.routes.IsCurrent() {
+		attempts = newAnnouncedAttempts(group.routes.ListBufferingTenants())
+	} else {
+		attempts = newOpenAttempts(slices.Concat(group.routes.ListTenants(group.Address.Name), group.routes.ListBufferingTenants()))
+		silentCells = group.findLaterEpochs(p.ctx, p.target, nil, attempts)
 	}
 	if !backend.IsStandby {
-		if err := group.checkUnconfirmedPrimary(backend, silentCells); err != nil {
+		if err := group.checkUnconfirmedPrimary(backend, silentCells, attempts); err != nil {
 			return err
 		}
 	}
@@ -85,7 +90,7 @@ func (p *Pool) checkRoutes(backend *Backend) error {
 
 // checkUnconfirmedPrimary fails if no controller has confirmed the backend's server, and it may serve a tenant that has left.
 // That can be any tenant, since a transaction can write rows of others than its own.
-func (g *Group) checkUnconfirmedPrimary(backend *Backend, silentCells []domain.CellName) error {
+func (g *Group) checkUnconfirmedPrimary(backend *Backend, silentCells []domain.CellName, attempts *openAttempts) error {
 	rows, err := backend.Query("SELECT cellshift.is_server_confirmed()")
 	switch {
 	case pg.HasCode(err, pgerrcode.UndefinedFunction, pgerrcode.InvalidSchemaName, pgerrcode.SerializationFailure):
@@ -94,6 +99,9 @@ func (g *Group) checkUnconfirmedPrimary(backend *Backend, silentCells []domain.C
 		return err
 	case len(silentCells) > 0:
 		return fmt.Errorf("%w, and cells %q, to which a tenant may have moved, do not answer", errUnconfirmedServer, silentCells)
+	}
+	if err := attempts.checkSeals(backend); err != nil {
+		return err
 	}
 	tenants, argumentsSQL := g.formatMinimumEpochs(g.routes.ListMovedTenants())
 	if len(tenants) == 0 {
@@ -108,27 +116,32 @@ func (g *Group) checkUnconfirmedPrimary(backend *Backend, silentCells []domain.C
 
 // formatMinimumEpochs returns two arrays: the keys of tenants, and the least epochs at which the group's cell can own them.
 func (g *Group) formatMinimumEpochs(candidates []*routes.Tenant) (tenants []*routes.Tenant, argumentsSQL string) {
-	// EncodeTextArray cannot spell a newline.
-	tenants = slices.DeleteFunc(candidates, func(tenant *routes.Tenant) bool { return strings.Contains(string(tenant.Key), "\n") })
-	var keys, epochs []string
+	tenants, keysSQL := formatTenantKeys(candidates)
+	var epochs []string
 	for _, tenant := range tenants {
-		keys, epochs = append(keys, string(tenant.Key)), append(epochs, strconv.FormatInt(int64(tenant.GetRoute().GetMinimumEpoch(g.Address.Name)), 10))
+		epochs = append(epochs, strconv.FormatInt(int64(tenant.GetRoute().GetMinimumEpoch(g.Address.Name)), 10))
 	}
-	return tenants, fmt.Sprintf("%s, '{%s}'", EncodeTextArray(keys), strings.Join(epochs, ","))
+	return tenants, fmt.Sprintf("%s, '{%s}'", keysSQL, strings.Join(epochs, ","))
+}
+
+// formatTenantKeys returns the array of the keys of tenants. It omits the candidates whose key has a newline, which EncodeTextArray cannot spell.
+func formatTenantKeys(candidates []*routes.Tenant) (tenants []*routes.Tenant, keysSQL string) {
+	tenants = slices.DeleteFunc(candidates, func(tenant *routes.Tenant) bool { return strings.Contains(string(tenant.Key), "\n") })
+	return tenants, EncodeTextArray(sliceutil.Map(tenants, func(tenant *routes.Tenant) string { return string(tenant.Key) }))
 }
 
 // repeatEpochQueries asks cells until each has answered, or the routes are current again.
 func (g *Group) repeatEpochQueries(ctx context.Context, template endpoint, cells []domain.CellName) {
 	for len(cells) > 0 && pg.Sleep(ctx, epochQueryInterval) == nil && !g.routes.IsCurrent() {
-		cells = g.findLaterEpochs(ctx, template, cells)
+		cells = g.findLaterEpochs(ctx, template, cells, newOpenAttempts(nil))
 	}
 }
 
 // findLaterEpochs corrects the routes to the group's cell from cells, or from all others if that is nil, and returns those of which
-// no server has answered. template has the login.
-func (g *Group) findLaterEpochs(ctx context.Context, template endpoint, cells []domain.CellName) (silentCells []domain.CellName) {
+// no server has answered. template has the login. It adds the cells' begun attempts to attempts.
+func (g *Group) findLaterEpochs(ctx context.Context, template endpoint, cells []domain.CellName, attempts *openAttempts) (silentCells []domain.CellName) {
 	tenants, argumentsSQL := g.formatMinimumEpochs(g.routes.ListTenants(g.Address.Name))
-	if len(tenants) == 0 {
+	if len(tenants) == 0 && len(attempts.tenants) == 0 {
 		return nil
 	}
 	sql := "SELECT * FROM cellshift.find_later_epochs(" + argumentsSQL + ")"
@@ -143,7 +156,7 @@ func (g *Group) findLaterEpochs(ctx context.Context, template endpoint, cells []
 			queries.Go(func() {
 				target := template
 				target.host, target.database = host, cell.Database
-				if err := recordLaterEpochs(ctx, target, cell.Name, sql, tenants); err == nil {
+				if err := recordLaterEpochs(ctx, target, cell.Name, sql, tenants, attempts); err == nil {
 					answered.Store(cell.Name, true)
 				} else if cells == nil {
 					slog.Warn("cannot compare the routes to a restarted server with another cell yet", "restarted", template.host, "cell", cell.Name, "error", err)
@@ -158,23 +171,36 @@ func (g *Group) findLaterEpochs(ctx context.Context, template endpoint, cells []
 	})
 }
 
-func recordLaterEpochs(ctx context.Context, target endpoint, cell domain.CellName, sql string, tenants []*routes.Tenant) error {
+func recordLaterEpochs(ctx context.Context, target endpoint, cell domain.CellName, sql string, tenants []*routes.Tenant, attempts *openAttempts) error {
 	backend, err := openBackend(ctx, target)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = backend.Close() }()
+	// In the other order, both queries could miss an activation between them.
+	if err := attempts.readTarget(backend); err != nil {
+		return err
+	}
 	rows, err := backend.Query(sql)
 	if err != nil {
 		return err
 	}
 	for _, row := range rows {
-		position, _ := strconv.Atoi(row[0]) // Zero, the result of a failure, is rejected below.
-		epoch, err := strconv.ParseInt(row[1], 10, 64)
-		if err != nil || position < 1 || position > len(tenants) {
-			return fmt.Errorf("cellshift.find_later_epochs returned %q, expected a position up to %d and an epoch", row, len(tenants))
+		index, epoch, err := parseTenantRow(row, len(tenants))
+		if err != nil {
+			return fmt.Errorf("cellshift.find_later_epochs: %w", err)
 		}
-		tenants[position-1].RecordEpoch(cell, domain.Epoch(epoch), row[2] == "t")
+		tenants[index].RecordEpoch(cell, domain.Epoch(epoch), row[2] == "t")
 	}
 	return nil
+}
+
+// parseTenantRow parses a row that starts with a position in an array of tenantCount keys, and a number.
+func parseTenantRow(row []string, tenantCount int) (index int, number int64, err error) {
+	position, _ := strconv.Atoi(row[0]) // Zero, the result of a failure, is rejected below.
+	number, err = strconv.ParseInt(row[1], 10, 64)
+	if err != nil || position < 1 || position > tenantCount {
+		return 0, 0, fmt.Errorf("the row is %q, expected a position up to %d and a number", row, tenantCount)
+	}
+	return position - 1, number, nil
 }

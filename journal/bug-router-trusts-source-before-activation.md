@@ -1,0 +1,16 @@
+# A router used a source that was restored before the activation
+
+**Found by** the maintainer, by reading, while fixing [the controllers' confirmation](bug-source-restored-during-cutover.md).
+
+**Symptom.** The activation is delayed, and the source is restored from a copy of its files. A router acknowledged an insert there, which the owner lacked afterwards.
+
+**Cause.** A router trusts an unconfirmed server unless it knows a later epoch, which a target has only from its activation.
+
+**A wrong guess.** The known issue named only a router that is cut off. One with current routes lost a row too, in a neighbour's session: during an attempt it admits the source's earlier epoch, because a void can return the tenant.
+
+**Fix.** The target records an attempt before its seal. A router that is cut off reads those records, and then the epochs; the model has a counterexample for the other order. It refuses a server that serves such a tenant without a record of that attempt's end.
+A router with current routes asks no other cell, since a hung one would delay it: it refuses an unconfirmed server that serves a tenant with an open attempt, and waits for the controllers.
+
+**Cost.** If a source restarts during an attempt, before its seal, routers refuse all its tenants until a mover or controller ends that attempt. Routers and cells of an earlier release lack the check.
+
+**Tests.** `test/bugs/documented/source-restored-before-activation-serves-router.sh` loses both rows without the fix. `spec/confirmation.pml` has the guards `CHECK_BEGUN_ATTEMPT` and `READ_ATTEMPT_FIRST`.
