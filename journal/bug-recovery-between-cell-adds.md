@@ -14,6 +14,9 @@
 
 **Cost.** In such a recovery, a restarted cell's tenants have no routes until all cells that it names are added.
 
-**Not fixed.** The fence names a cell only once that has owned a tenant. An older snapshot equals a fleet without that cell, so only the operator knows that the list is incomplete. A record of the fleet in each cell would narrow this to snapshots from before the `cell add`; it was not built.
+**Fixed where the owner had no tenant.** The fence named a cell only once that had owned a tenant. `cell add` and the monitors now write every cell's name to `cellshift.known_cell` on every cell, and the wait covers the names on any registered cell.
+Only `cell remove` deletes a name: a copy of the authority's list would lose the missing cells during the recovery itself. The cost is that such a recovery also waits for empty cells, and for a removed one if a cell was unreachable at that removal. `cell add` and `cell remove` wait up to 10 s for a hung cell.
 
-**Tests,** under test/bugs/operator: `tenant-create-during-recovery-takes-existing-key.sh`, `recovery-without-backup-opens-restored-cell.sh`, `recovery-without-backup-routes-restarted-cells.sh`, `recovery-without-backup-ends-without-lost-cell.sh`, and the expected failure `recovery-without-backup-opens-cell-that-names-no-owner.sh`.
+**Not fixed.** A snapshot from before the owner's `cell add`, or from an earlier release, equals a fleet without that cell. If no other registered cell knows it, the new authority sees the same as after a plain restart of a complete fleet, which it must route. Only the operator knows the difference.
+
+**Tests,** under test/bugs/operator: `tenant-create-during-recovery-takes-existing-key.sh`, `recovery-without-backup-opens-restored-cell.sh`, `recovery-without-backup-routes-restarted-cells.sh`, `recovery-without-backup-ends-without-lost-cell.sh`, `recovery-without-backup-opens-cell-that-names-no-owner.sh`, `recovery-without-backup-ignores-removed-cell.sh`, and the expected failure `recovery-without-backup-opens-cell-older-than-owner.sh`.

@@ -43,6 +43,21 @@ func TestOldCopyIsPromotedAfterItsOwnerIsRemoved(t *testing.T) {
 	requireOnlyOwner(t, c, "1", 2)
 }
 
+func TestMissingRouteErrorEndsBeforeTheNextReconciliation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, testcluster.WithSingleNodes())
+	pgtest.Exec(t, c.GetAdminDSN(1), "SELECT cellshift.register_tenants('{99}', '{sealed}', '{1}', '{cell-3}')")
+	waitForOutput(c, "has a copy here, and no route", "cell", "list")
+	c.ArmFailpoint("controller-1", "controller/postpone-reconciliation", "enable")
+	pgtest.Exec(t, c.GetAdminDSN(1), "UPDATE cellshift.ownership SET state = 'foreign' WHERE tenant = '99'")
+	c.WaitUntil(func(context.Context) error {
+		if output := c.Run("cell", "list").Stdout; !strings.Contains(output, "cell-1") || strings.Contains(output, "no route") {
+			return fmt.Errorf("the output is %q, expected cell-1 without a missing route", output)
+		}
+		return nil
+	})
+}
+
 func TestPartlyPurgedCopyIsNotPromoted(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, testcluster.WithSingleNodes())

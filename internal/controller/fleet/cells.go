@@ -12,6 +12,7 @@ import (
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/mover/preflight"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -88,6 +89,9 @@ func (f *Fleet) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest
 		if err := f.setUpDeferredCells(ctx, deferred, name); err != nil {
 			return err
 		}
+		f.updateKnownCells(ctx, func(ctx context.Context, s session) error {
+			return fence.AddKnownCells(ctx, s.Conn, f.listReadyCellNames())
+		})
 		response.Problems = slices.Concat(checked.warnings, listSchemaWarnings(ctx, checked.session, checked.schema), f.waitForReplicas(ctx, []string{name}, false))
 		return nil
 	})

@@ -14,7 +14,7 @@ import (
 )
 
 // deferredCells are the cells of a lost authority that have restarted since its last confirmation, and so can have been restored.
-// They stay in the state ADDING, without routes, while their fences name a cell that is not registered: a tenant can have moved there.
+// They stay in the state ADDING, without routes, while a fence names a cell that is not registered: a tenant can have moved there.
 type deferredCells struct {
 	// rows holds the fence rows by cell.
 	rows          map[string][]fence.Status
@@ -80,6 +80,17 @@ func (f *Fleet) readDeferredCells(ctx context.Context, added session) (deferredC
 		for _, row := range rows {
 			if !isOwning(row) && !isRegistered[row.Owner] {
 				missingOwners[row.Owner] = true
+			}
+		}
+	}
+	if len(deferred.rows) > 0 {
+		knownCells, err := f.readKnownCells(ctx, added)
+		if err != nil {
+			return deferred, err
+		}
+		for _, name := range knownCells {
+			if !isRegistered[name] {
+				missingOwners[name] = true
 			}
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -127,7 +128,14 @@ func (m *monitor) runRoleLoop(ctx context.Context) {
 func (m *monitor) runFastLoop(ctx context.Context, s session) {
 	slot := &slotGuard{fleet: m.fleet, neededTime: time.Now()}
 	// A failover ends the session, so each session starts with a reconciliation.
-	var reconciliation, sampling schedule
+	var reconciliation, sampling, routeCheck schedule
+	lacksRoutes := false
+	checkRoutes := func() {
+		defer routeCheck.postponeStep(time.Now(), checkInterval)
+		lacksRoutes = !m.runStep(ctx, "routes", reconcileTimeout, func(ctx context.Context) error {
+			return cmp.Or(m.fleet.checkCopiesRouted(ctx, s), m.fleet.checkClaimsConfirmed(m.name))
+		})
+	}
 	m.runStep(ctx, "restored shares", reconcileTimeout, func(ctx context.Context) error { return m.fleet.replaceRestoredShares(ctx, s) })
 	for !s.IsClosed() {
 		if sampling.isDue() {
@@ -137,7 +145,7 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 			})
 			m.runStep(ctx, "lock waits", checkTimeout, func(ctx context.Context) error { return m.sampleLockWaits(ctx, s) })
 		}
-		if reconciliation.isDue() && m.fleet.store.IsAvailable() {
+		if reconciliation.isDue() && m.fleet.store.IsAvailable() && !failpoint.IsEnabled("controller/postpone-reconciliation") {
 			var isSettled bool
 			m.runStep(ctx, "reconcile", reconcileTimeout, func(ctx context.Context) (err error) {
 				defer reconciliation.postponeStep(time.Now(), reconcileInterval)
@@ -145,12 +153,12 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 				return err
 			})
 			m.runStep(ctx, "confirm", reconcileTimeout, func(ctx context.Context) error { return m.fleet.confirmServer(ctx, s) })
-			m.runStep(ctx, "routes", reconcileTimeout, func(ctx context.Context) error {
-				return cmp.Or(m.fleet.checkCopiesRouted(ctx, s), m.fleet.checkClaimsConfirmed(m.name))
-			})
+			checkRoutes()
 			if !isSettled {
 				reconciliation = schedule{}
 			}
+		} else if lacksRoutes && routeCheck.isDue() && m.fleet.store.IsAvailable() {
+			checkRoutes() // The next reconciliation can be 30 s away, and `cell list` would show the error until then.
 		}
 		m.runStep(ctx, "slot", checkTimeout, func(ctx context.Context) error {
 			retainedBytes, err := slot.enforceBudget(ctx, s)
@@ -172,6 +180,7 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 	// A failover ends the session, so the hosts are read again only while a replaced primary has not returned as a standby.
 	primaryHostCount := 0
 	isRoleChecked := false
+	var recordedCells []domain.CellName
 	for !s.IsClosed() {
 		claimed := m.fleet.tenants.claimed.GetChannel()
 		if replicationRole.isDue() {
@@ -197,6 +206,7 @@ func (m *monitor) runSlowLoop(ctx context.Context, s session) {
 		}
 		if m.fleet.getInstallation(m.name).schema != nil {
 			m.runStep(ctx, "unguarded writes", reconcileTimeout, func(ctx context.Context) error { return m.sampleUnguardedWrites(ctx, s) })
+			recordedCells = m.recordKnownCells(ctx, s, recordedCells)
 		}
 		if claims := m.fleet.tenants.listClaims(); m.fleet.store.IsAvailable() && (maintenance.isDue() || len(claims) > registeredCount) {
 			start := time.Now()

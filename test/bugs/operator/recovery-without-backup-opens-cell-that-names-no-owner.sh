@@ -7,7 +7,9 @@
 start_cluster
 create_fixture
 register_cells
+if ${adds_owner_after_copy:-false}; then cellshift cell remove cell-2 >/dev/null || exit; fi
 copy_cell_files cell-1
+if ${adds_owner_after_copy:-false}; then cellshift cell add cell-2 --dsn "$CELL_2_DSN" >/dev/null || exit; fi
 wait_until 30 run_on_router "UPDATE proj SET n = 1 WHERE id = 1" || exit
 start_ready_move
 run_cutover
