@@ -15,4 +15,14 @@ In the other, it is restored to the same instant after a move: it must refuse. I
 | Asking the other cells in each write | A round trip per transaction, `dblink` on every cell, and one cell's outage would stop all. |
 | Noticing that the standbys are gone | A cell need have none. With a synchronous one, PostgreSQL already withholds the acknowledgement. |
 
+**A prototype: a pause counts as a restart.** The second row's reason was a wrong guess, since a backend outlives its client. A procedure wrote the time to an unlogged sequence every 100 ms, and ended at a gap of 2 s. A row trigger refused a write if that time was 2 s old. On a plain PostgreSQL 18 server, one run each:
+
+| Event | The next write |
+|---|---|
+| The procedure's client is killed, as in an outage of the controllers | Accepted, rightly |
+| All processes are stopped for 5 s | Refused, and so is every later one |
+| The same, and a preloaded library sets the clock back by those 5 s, as a guest's is after a restore | **Accepted** |
+
+It was not kept. It detects the script's suspension, whose clock goes on, but not a restore that includes the clock. Any stall of 2 s during an outage of the controllers would stop all direct clients until they return, and each written row would need a check that is a constant today.
+
 **Test.** `test/bugs/documented/cell-restored-with-memory-accepts-write.sh`, an expected failure.

@@ -14,4 +14,15 @@
 
 **Not fixed: the superuser's write.** The fence must find the row's parent in the writer's transaction, and every plan for that table evaluates its indexes' expressions. With all kinds of index scan disabled, the function still ran. Another role for the lookup would change its privileges, but not the session.
 
+**A second attempt: run each use of a table as its owner.** A function in a partial index logged its roles, in a superuser's session on PostgreSQL 18:
+
+| The table is used through | `current_user` | `session_user` |
+|---|---|---|
+| A `SECURITY DEFINER` function of its owner | The owner | The superuser |
+| A view of its owner | The superuser | The superuser |
+| `COPY FROM STDIN` | The superuser | The superuser |
+
+Only the first confines the code, and a function cannot run a client's `COPY`. It would serve the fence's lookups, but gains nothing while the movers' copy runs the same code as the cell's role.
+A complete fix needs a login for each owner, without access to the fence, and so cannot write two owners' tables and the ledger in one transaction. It was not built. The role's remaining privileges [each have a use](../docs/privileges.md#a-role-without-superuser).
+
 **Tests.** `TestCellRoleLosesReplicationWhereReplicationRoleIsAdmitted`. Under test/bugs/access, `table-owner-obtains-cell-role.sh` and `superuser-write-runs-owner-function.sh` are expected failures.

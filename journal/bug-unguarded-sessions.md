@@ -35,6 +35,9 @@ Row security is the only hook on a read of a table. The application usually owns
 
 So no policy can be a default. A trigger cannot make a worker skip a row either, since it fires after the worker has chosen it.
 
+Row locks were tried for the worker: a prepared transaction held `FOR KEY SHARE` on the copy's row. `FOR UPDATE SKIP LOCKED` then skipped it, but `FOR NO KEY UPDATE` did not, and a stronger lock would stop the replication's updates.
+A `DELETE`, as a round runs it, waited for the lock, and vacuum kept a later dead row, as it would in the whole database until the purge. It was not kept.
+
 ## `nextval` on the old cell
 
 The old cell's sequence must fail, or it would repeat the new owner's numbers. `nextval` has no hook, and fails while the row is computed, before any row trigger. A sequence can be made to fail by its limit (`2200H`), a privilege (`42501`),
