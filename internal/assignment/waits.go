@@ -16,12 +16,12 @@ type Wait struct {
 }
 
 // requestsSQL yields up to $2 of tenant $1's requests with an assignment and their lookup locks, and whether there is a request
-// of the stage requested, and one of the stage created or reused. An active tenant's assignments have no effect, and so need no wait.
+// of the stage requested, and one of the stage created. An active tenant's assignments have no effect, and so need no wait.
 const requestsSQL = `WITH assigned AS (SELECT * FROM cellshift.assignment_request WHERE tenant = $1 AND stage IN ('assigned', 'known') ORDER BY id LIMIT $2)
 	SELECT ARRAY(SELECT id FROM assigned)::text,
 		ARRAY(SELECT DISTINCT cellshift.get_lookup_lock(relation, row_key) FROM assigned, LATERAL (VALUES (key), (NULL)) AS locked(row_key) WHERE (SELECT cellshift.get_state($1) <> 'active')),
 		EXISTS (SELECT FROM cellshift.assignment_request WHERE tenant = $1 AND stage = 'requested'),
-		EXISTS (SELECT FROM cellshift.assignment_request WHERE tenant = $1 AND stage IN ('created', 'reused'))`
+		EXISTS (SELECT FROM cellshift.assignment_request WHERE tenant = $1 AND stage = 'created')`
 
 const noRequestIDs = "{}"
 

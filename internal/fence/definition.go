@@ -25,6 +25,8 @@ type tableDefinition struct {
 	IsImmutable bool `json:"is_immutable,omitempty"`
 	// IsOwnedByAssignment is the result of Table.IsOwnedByAssignment.
 	IsOwnedByAssignment bool `json:"is_owned_by_assignment,omitempty"`
+	// HasUniqueAssignmentKey is true for an assigned table in which an assignment names at most one row.
+	HasUniqueAssignmentKey bool `json:"has_unique_assignment_key,omitempty"`
 
 	// Columns has the columns of this table that any definition reads.
 	Columns          []string `json:"columns"`

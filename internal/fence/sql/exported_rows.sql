@@ -24,6 +24,10 @@ BEGIN
     RETURN false;
 END $$;
 
+-- Records the write of an exporting tenant's row for find_written_tenant. Unlike a setting, the lock survives RESET ALL.
+CREATE OR REPLACE FUNCTION cellshift.record_written_tenant(tenant_key text) RETURNS boolean
+LANGUAGE sql RETURN pg_try_advisory_xact_lock_shared(cellshift.get_written_tenant_lock(tenant_key));
+
 -- links is NULL unless the write is an INSERT. Returns false if the write needs the general path.
 -- This runs with the writer's search_path, and must qualify every name.
 CREATE OR REPLACE FUNCTION cellshift.admit_filtered_row(root_digits bytea, tenant_key text, encoded_key bytea, link_columns text[], link_enforced boolean[], links text[]) RETURNS boolean
@@ -48,7 +52,8 @@ BEGIN
         END IF;
     END IF;
     -- A routed write does not initialize the larger expression.
-    IF (tenant_key OPERATOR(pg_catalog.=) pg_catalog.current_setting('cellshift.tenant', true)) IS NOT TRUE THEN
+    IF (tenant_key OPERATOR(pg_catalog.=) pg_catalog.current_setting('cellshift.checked_tenant', true)) IS NOT TRUE THEN
+        FOUND := cellshift.record_written_tenant(tenant_key);
         FOUND := cellshift.record_unguarded_write(tenant_key);
     END IF;
     IF links IS NOT NULL THEN

@@ -28,6 +28,10 @@ LANGUAGE sql IMMUTABLE RETURN hashtextextended(lock_name, 4);
 CREATE OR REPLACE FUNCTION cellshift.get_removal_lock(tenant_key text) RETURNS bigint
 LANGUAGE sql IMMUTABLE RETURN cellshift.get_named_lock('reference removal ' || tenant_key COLLATE "C");
 
+-- Held in shared mode by a transaction that has written a row of the exporting tenant without naming it. Its write lock has other causes too.
+CREATE OR REPLACE FUNCTION cellshift.get_written_tenant_lock(tenant_key text) RETURNS bigint
+LANGUAGE sql IMMUTABLE RETURN cellshift.get_named_lock('written tenant ' || tenant_key COLLATE "C");
+
 -- With a NULL row_key, the lock stands for all rows of the table.
 CREATE OR REPLACE FUNCTION cellshift.get_lookup_lock(relation_name text, row_key text[]) RETURNS bigint
 LANGUAGE sql STABLE RETURN hashtextextended((relation_name || coalesce(row_key::text, '')) COLLATE "C", 7);

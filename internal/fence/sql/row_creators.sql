@@ -25,7 +25,8 @@ BEGIN
     ELSIF current_setting('cellshift.migration', true) <> '' THEN
         -- The row has no tenant, but the migration can link it to a fenced copy.
         INSERT INTO cellshift.row_creator (relation, key, tenant) SELECT root, row_key, '' WHERE is_assigned;
-    ELSIF cellshift.list_exporting_tenants() <> '{}' THEN
+    ELSE
+        SET CONSTRAINTS cellshift.check_creator DEFERRED;
         INSERT INTO cellshift.pending_creator VALUES (root, row_key, is_assigned);
     END IF;
 END $$;
@@ -75,8 +76,20 @@ BEGIN
     RETURN NEW;
 END $$;
 
--- Gives the record of a row the key new_key, or deletes it if that is NULL. A sequential scan would conflict with every SERIALIZABLE insert.
-CREATE OR REPLACE FUNCTION cellshift.change_creator_key(root oid, old_key text[], new_key text[]) RETURNS void
+-- A record outlives a row that TRUNCATE or a mover deletes. So a row without a creator that gets its key hides it behind a record without a tenant.
+-- A transaction's snapshot can lack the older record, and a SERIALIZABLE search would conflict with other inserts.
+CREATE OR REPLACE FUNCTION cellshift.supersede_creator(root oid, row_key text[]) RETURNS void
+LANGUAGE plpgsql STRICT SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+    IF (CASE WHEN cellshift.uses_transaction_snapshot() THEN true
+        ELSE EXISTS (SELECT FROM cellshift.row_creator WHERE key = row_key COLLATE "C" AND relation::oid::bigint = root::bigint) END) THEN
+        INSERT INTO cellshift.row_creator (relation, key) VALUES (root, row_key);
+    END IF;
+END $$;
+
+-- Gives the record of a row the key new_key, or deletes it if that is NULL. Returns true if new_key has got a record.
+-- A sequential scan would conflict with every SERIALIZABLE insert.
+CREATE OR REPLACE FUNCTION cellshift.change_creator_key(root oid, old_key text[], new_key text[]) RETURNS boolean
 LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
 BEGIN
     WITH deleted AS (
@@ -84,9 +97,23 @@ BEGIN
             SELECT ctid FROM cellshift.row_creator WHERE key = old_key COLLATE "C" AND relation::oid::bigint = root::bigint ORDER BY created_at DESC LIMIT 1 FOR UPDATE SKIP LOCKED)
         RETURNING tenant)
     INSERT INTO cellshift.row_creator (relation, key, tenant) SELECT root, new_key, tenant FROM deleted WHERE new_key IS NOT NULL;
+    RETURN FOUND;
 END $$;
 
--- The only exporting tenant whose rows the transaction has written, or NULL. DDL locks every exporting tenant, and so names none.
+-- record_written_tenant for each exporting tenant in owners, whose elements can be NULL.
+CREATE OR REPLACE FUNCTION cellshift.record_written_owners(owners text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    tenant_key text;
+BEGIN
+    FOREACH tenant_key IN ARRAY cellshift.list_exporting_tenants() LOOP
+        IF tenant_key COLLATE "C" = ANY (owners) THEN
+            FOUND := cellshift.record_written_tenant(tenant_key);
+        END IF;
+    END LOOP;
+END $$;
+
+-- The only exporting tenant whose rows the transaction has written, or NULL. A transaction with DDL is no tenant's.
 -- The result is kept for the statement, since reading pg_locks is slow.
 CREATE OR REPLACE FUNCTION cellshift.find_written_tenant() RETURNS text
 LANGUAGE plpgsql AS $$
@@ -97,24 +124,27 @@ BEGIN
     IF starts_with(cached, prefix) IS NOT TRUE THEN
         WITH held AS MATERIALIZED (SELECT * FROM pg_locks WHERE pid = pg_backend_pid() AND granted)
         SELECT set_config('cellshift.written_tenant', concat(prefix, CASE WHEN count(*) = 1 THEN min(tenant) END), true) INTO cached
-        FROM cellshift.ownership JOIN held ON locktype = 'advisory' AND objsubid = 1 AND (classid::bigint << 32 | objid::bigint) = cellshift.get_write_lock(tenant)
+        FROM cellshift.ownership JOIN held ON locktype = 'advisory' AND objsubid = 1 AND (classid::bigint << 32 | objid::bigint) = cellshift.get_written_tenant_lock(tenant)
         WHERE state = 'exporting' AND NOT EXISTS (
             SELECT FROM held JOIN pg_class ON oid = relation WHERE relpersistence <> 't' AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'));
     END IF;
     RETURN nullif(substr(cached, length(prefix) + 1), '');
 END $$;
 
--- Runs at commit, for a row that was inserted during an export before its transaction had named or written a tenant.
+-- Runs at commit, for a row that got its key before its transaction had named a tenant.
 CREATE OR REPLACE FUNCTION cellshift.check_creator() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
     tenant_key text := nullif(current_setting('cellshift.checked_tenant', true), '');
 BEGIN
     DELETE FROM cellshift.pending_creator WHERE ctid = NEW.ctid;
-    IF tenant_key IS NULL THEN
+    IF tenant_key IS NULL AND cellshift.list_exporting_tenants() <> '{}' THEN
         tenant_key := cellshift.find_written_tenant();
     END IF;
-    IF tenant_key IS NULL OR cellshift.quote_table(NEW.root) IS NULL THEN
+    IF NEW.released_assignment IS NOT NULL THEN
+        PERFORM cellshift.guard_assigned_rows(ARRAY[NEW.released_assignment]);
+        RETURN NULL;
+    ELSIF tenant_key IS NULL OR cellshift.quote_table(NEW.root) IS NULL THEN
         RETURN NULL;
     END IF;
     IF cellshift.add_creator(NEW.root, NEW.key, tenant_key) THEN
@@ -163,10 +193,14 @@ LANGUAGE plpgsql AS $$
 BEGIN
     IF bound ? 'creator_key' THEN
         function_name := cellshift.create_guard_function('record_creator', bound, salt, 'old_key text[]; new_key text[];', cellshift.render_creator_keys(bound, 'creator_key')
-            || format($sql$    IF TG_OP = 'INSERT' AND new_key IS NOT NULL THEN FOUND := cellshift.record_creation(root, new_key, %s) IS NULL;
-    ELSIF old_key IS DISTINCT FROM new_key THEN FOUND := cellshift.change_creator_key(root, old_key, new_key) IS NULL; END IF;$sql$, (bound ? 'assignment_key')::text));
-        branch := cellshift.render_guard_call($sql$TG_OP OPERATOR(pg_catalog.<>) 'INSERT' OR cellshift.has_assignments()
-            OR pg_catalog.current_setting('cellshift.checked_tenant', true) OPERATOR(pg_catalog.<>) ''$sql$, function_name, root);
+            || format($sql$    IF TG_OP = 'INSERT' AND new_key IS NOT NULL THEN
+        IF %1$s AND cellshift.get_checked_tenant() IS NULL THEN FOUND := cellshift.supersede_creator(root, new_key) IS NULL; END IF;
+        FOUND := cellshift.record_creation(root, new_key, %2$s) IS NULL;
+    ELSIF old_key IS DISTINCT FROM new_key THEN
+        FOUND := cellshift.change_creator_key(root, old_key, new_key);
+        IF %1$s AND NOT FOUND THEN FOUND := cellshift.supersede_creator(root, new_key) IS NULL; END IF;
+    END IF;$sql$, (bound ? 'has_unique_assignment_key')::text, (bound ? 'assignment_key')::text));
+        branch := cellshift.render_guard_call('true', function_name, root);
     ELSIF bound ? 'null_owner_key' THEN
         function_name := cellshift.create_guard_function('guard_null_owner', bound, salt, 'old_key text[]; new_key text[];', cellshift.render_creator_keys(bound, 'null_owner_key')
             || '    IF old_key IS DISTINCT FROM new_key THEN FOUND := cellshift.record_null_owner(root, old_key, new_key) IS NULL; END IF;');

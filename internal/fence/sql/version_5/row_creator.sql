@@ -1,14 +1,15 @@
 -- The tenant whose transaction, or whose import, inserted a row of a shared table. It is empty for `cellshift migrate`. key is that of Table.GetAssignmentKey.
--- It has no unique index, so that it makes no INSERT wait or fail. A record can outlive its row, as after TRUNCATE.
+-- It has no unique index, so that it makes no INSERT wait or fail. Of a plain shared row's records only the latest counts; its tenant is NULL if it only supersedes older ones.
 CREATE TABLE IF NOT EXISTS cellshift.row_creator (
     relation regclass NOT NULL,
     key text[] COLLATE "C" NOT NULL,
-    tenant text COLLATE "C" NOT NULL,
+    tenant text COLLATE "C",
     created_at timestamptz NOT NULL DEFAULT clock_timestamp()
 );
 
 -- Holds the deferred check of a new shared row whose transaction has named no tenant yet, as pending_orphan does.
-CREATE UNLOGGED TABLE IF NOT EXISTS cellshift.pending_creator (root oid NOT NULL, key text[] NOT NULL, is_assigned boolean NOT NULL);
+-- An entry with released_assignment, which is an element for guard_assigned_rows, only requests that key for its former assignee.
+CREATE UNLOGGED TABLE IF NOT EXISTS cellshift.pending_creator (root oid NOT NULL, key text[] NOT NULL, is_assigned boolean NOT NULL, released_assignment text);
 
 DO $$ BEGIN
     IF to_regclass('cellshift.row_creator_key') IS NULL THEN
@@ -17,8 +18,12 @@ DO $$ BEGIN
         ALTER TABLE cellshift.row_creator REPLICA IDENTITY FULL;
         ALTER TABLE cellshift.pending_creator REPLICA IDENTITY FULL;
         -- created: the tenant has created the row, which is requested unless another tenant uses it.
-        -- reused: another tenant has given a row one of the tenant's keys.
+        -- is_key_change: the row was the tenant's under its previous key.
         ALTER TABLE cellshift.assignment_request DROP CONSTRAINT IF EXISTS assignment_request_stage_check,
-            ADD CONSTRAINT assignment_request_stage_check CHECK (stage IN ('created', 'reused', 'requested', 'assigned', 'known'));
+            ADD CONSTRAINT assignment_request_stage_check CHECK (stage IN ('created', 'requested', 'assigned', 'known')),
+            ADD IF NOT EXISTS is_key_change boolean NOT NULL DEFAULT false;
+        -- Not NULL if the tenant was active, so that no trigger kept the assignment with its row. It is valid for a row whose xmin is lower.
+        ALTER TABLE cellshift.row_assignment ADD IF NOT EXISTS preflight_xmin xid8;
     END IF;
 END $$;
+DROP FUNCTION IF EXISTS cellshift.release_purged_key(text, text[]);

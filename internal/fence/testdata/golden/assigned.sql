@@ -8,8 +8,7 @@ BEGIN
         WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.find_exceeded_share(cellshift.parse_share_ends(
             pg_catalog.jsonb_object_field(cellshift.get_share_ends(), 'OID'))) IS NOT NULL AND cellshift.refuse_exceeded_share('OID') THEN false
-        WHEN CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' OR cellshift.has_assignments()
-            OR pg_catalog.current_setting('cellshift.checked_tenant', true) OPERATOR(pg_catalog.<>) '' THEN cellshift.record_creator_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN CASE WHEN true THEN cellshift.record_creator_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN NOT cellshift.has_assignments() AND NOT TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN true
         WHEN CASE WHEN cellshift.has_assignments() AND TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN cellshift.guard_references_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN TG_NAME OPERATOR(pg_catalog.<>) 'cellshift_fence_OID'::pg_catalog.name THEN false
@@ -72,6 +71,7 @@ BEGIN
     END IF;
     fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{id}', '{true}', 'false');
+    IF cellshift.get_checked_tenant() IS NULL AND cellshift.has_assignments() THEN FOUND := cellshift.record_written_owners(ARRAY[old_owner, new_owner]) IS NULL; END IF;
     IF fenced IS NOT NULL THEN
         -- No abort or purge would find a row that an action has taken from the copy.
         IF TG_OP = 'UPDATE' AND is_reparented AND new_owner IS DISTINCT FROM old_owner AND new_is_dangling IS NOT TRUE THEN
@@ -142,10 +142,17 @@ END
 -- (root oid, TG_OP text, OLD anyelement, NEW anyelement /* -505256580 */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE conflicts text[]; new_key text[];
 BEGIN
-    IF TG_OP = 'INSERT' AND current_setting('cellshift.checked_tenant', true) <> '' THEN 
+    IF TG_OP = 'INSERT' THEN 
 BEGIN new_key := ARRAY[(NEW."id")::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[];
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
+    
+BEGIN new_key := cellshift.evaluate_template(cellshift.bind_definition(root), 'assignment_key', NEW, NULL::text[]);
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     NULL;
+WHEN cardinality_violation THEN
+    RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
+END;
+
 WHEN cardinality_violation THEN
     RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
@@ -180,6 +187,11 @@ END;
 WHEN cardinality_violation THEN
     RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
-    IF TG_OP = 'INSERT' AND new_key IS NOT NULL THEN FOUND := cellshift.record_creation(root, new_key, true) IS NULL;
-    ELSIF old_key IS DISTINCT FROM new_key THEN FOUND := cellshift.change_creator_key(root, old_key, new_key) IS NULL; END IF;
+    IF TG_OP = 'INSERT' AND new_key IS NOT NULL THEN
+        IF true AND cellshift.get_checked_tenant() IS NULL THEN FOUND := cellshift.supersede_creator(root, new_key) IS NULL; END IF;
+        FOUND := cellshift.record_creation(root, new_key, true) IS NULL;
+    ELSIF old_key IS DISTINCT FROM new_key THEN
+        FOUND := cellshift.change_creator_key(root, old_key, new_key);
+        IF true AND NOT FOUND THEN FOUND := cellshift.supersede_creator(root, new_key) IS NULL; END IF;
+    END IF;
 END

@@ -8,8 +8,7 @@ BEGIN
         WHEN NOT cellshift.require_confirmed_server() THEN false
         WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.find_exceeded_share(cellshift.parse_share_ends(
             pg_catalog.jsonb_object_field(cellshift.get_share_ends(), 'OID'))) IS NOT NULL AND cellshift.refuse_exceeded_share('OID') THEN false
-        WHEN CASE WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' OR cellshift.has_assignments()
-            OR pg_catalog.current_setting('cellshift.checked_tenant', true) OPERATOR(pg_catalog.<>) '' THEN cellshift.record_creator_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
+        WHEN CASE WHEN true THEN cellshift.record_creator_HASH('OID', TG_OP, OLD, NEW) IS NULL END THEN false
         WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' AND pg_catalog.record_image_eq(OLD, NEW) IS NOT TRUE THEN cellshift.raise_immutable('OID'::pg_catalog.oid, TG_OP) IS NULL
         WHEN NOT cellshift.has_fenced_rows() THEN true
     END) THEN RETURN no_row; END IF;
@@ -38,6 +37,11 @@ END;
 WHEN cardinality_violation THEN
     RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
-    IF TG_OP = 'INSERT' AND new_key IS NOT NULL THEN FOUND := cellshift.record_creation(root, new_key, false) IS NULL;
-    ELSIF old_key IS DISTINCT FROM new_key THEN FOUND := cellshift.change_creator_key(root, old_key, new_key) IS NULL; END IF;
+    IF TG_OP = 'INSERT' AND new_key IS NOT NULL THEN
+        IF false AND cellshift.get_checked_tenant() IS NULL THEN FOUND := cellshift.supersede_creator(root, new_key) IS NULL; END IF;
+        FOUND := cellshift.record_creation(root, new_key, false) IS NULL;
+    ELSIF old_key IS DISTINCT FROM new_key THEN
+        FOUND := cellshift.change_creator_key(root, old_key, new_key);
+        IF false AND NOT FOUND THEN FOUND := cellshift.supersede_creator(root, new_key) IS NULL; END IF;
+    END IF;
 END
