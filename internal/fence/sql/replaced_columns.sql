@@ -84,33 +84,71 @@ BEGIN
         WHERE relation = root AND cellshift.needs_former_columns() AND former_names <> '{}'), new_definition);
 END $$;
 
+-- True if image, a row of root, can lead to a tenant that is not active through a table with a former owner column. has_former_column is true if the path
+-- to image has such a table, and path has its keys. It tries each former column in every alternative of the rule, and ignores their conditions.
+CREATE OR REPLACE FUNCTION cellshift.has_former_owner(root oid, image anyelement, has_former_column boolean, path text[]) RETURNS boolean
+LANGUAGE plpgsql SET row_security = off AS $$
+DECLARE
+    max_path_length constant integer := 64;
+    fenced cellshift.fenced_table := (SELECT fenced_table FROM cellshift.fenced_table WHERE relation = root);
+    former_names text[] := ARRAY(SELECT cellshift.quote_name(unnest(cellshift.list_former_owner_columns(fenced))));
+    alternatives jsonb := fenced.definition #> '{rule, alternatives}';
+    link record;
+    value text;
+    has_owner boolean;
+BEGIN
+    IF alternatives IS NULL OR cardinality(path) > max_path_length THEN
+        RETURN true;
+    END IF;
+    has_former_column := has_former_column OR former_names <> '{}';
+    FOR link IN
+        SELECT column_name, alternative.parent, parent_key.*
+        FROM jsonb_to_recordset(alternatives) AS alternative("column" text, parent text, parent_column text)
+        CROSS JOIN unnest(former_names || (SELECT bound_name FROM cellshift.bind_columns(fenced, root) WHERE quoted_name = alternative."column")) AS column_name
+        LEFT JOIN LATERAL (
+            SELECT ancestor.relation, bound.bound_name, to_regtype(bound.bound_type) AS type_oid
+            FROM cellshift.fenced_table AS ancestor, cellshift.bind_columns(ancestor, ancestor.relation) AS bound
+            WHERE ancestor.relation = ANY (fenced.ancestors || root) AND ancestor.quoted_name = alternative.parent AND bound.quoted_name = alternative.parent_column
+                AND ancestor.relation = coalesce(cellshift.find_table(ancestor.quoted_name), ancestor.relation)
+        ) AS parent_key ON true WHERE column_name IS NOT NULL
+    LOOP
+        EXECUTE format('SELECT cellshift.format_value(($1).%s)', link.column_name) INTO value USING image;
+        CONTINUE WHEN value IS NULL OR concat(link.parent, link.bound_name, value) COLLATE "C" = ANY (path);
+        IF link.parent IS NULL THEN
+            has_owner := has_former_column AND coalesce(cellshift.get_state(value), 'active') <> 'active';
+        ELSE
+            BEGIN
+                -- An absent parent is proof only if another alternative can apply, and pg_catalog has the key's equality operator.
+                EXECUTE format('SELECT coalesce(bool_or(cellshift.has_former_owner($1, cellshift_parent.*, $2, $3)), $4) FROM %s AS cellshift_parent WHERE cellshift_parent.%s = $5::%s',
+                    link.relation::regclass, link.bound_name, format_type(link.type_oid, -1)) INTO has_owner
+                USING link.relation::oid, has_former_column, path || concat(link.parent, link.bound_name, value), jsonb_array_length(alternatives) = 1 OR link.type_oid::oid >= 16384, value;
+            EXCEPTION WHEN data_exception THEN
+                has_owner := jsonb_array_length(alternatives) = 1;
+            WHEN syntax_error_or_access_rule_violation THEN
+                has_owner := true;
+            END;
+        END IF;
+        IF has_owner THEN
+            RETURN true;
+        END IF;
+    END LOOP;
+    RETURN false;
+END $$;
+
 -- Refuses the write of image, a row of root without a tenant, if a former owner column of root or of an ancestor can name one that is not active.
 CREATE OR REPLACE FUNCTION cellshift.guard_disowned_row(root oid, image anyelement) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     fenced cellshift.fenced_table;
     former record;
-    column_name text;
-    value text;
 BEGIN
     SELECT * INTO fenced FROM cellshift.fenced_table WHERE relation = root AND cellshift.needs_former_columns();
-    FOR former IN
-        SELECT relation, unnest(cellshift.list_former_owner_columns(fenced_table)) AS name FROM cellshift.fenced_table WHERE relation = ANY (fenced.ancestors || fenced.relation)
-    LOOP
-        EXIT WHEN NOT cellshift.evaluate_template(cellshift.bind_record(fenced), 'needs_owner', image, true);
-        FOR column_name IN
-            SELECT cellshift.quote_name(former.name) WHERE former.relation = root
-            UNION ALL
-            SELECT bound_name FROM cellshift.bind_columns(fenced, root) WHERE former.relation = ANY (fenced.ancestors) AND bound_name IS NOT NULL
-                AND quoted_name IN (SELECT cellshift.quote_name(unnest(cellshift.get_array(fenced.definition, 'owner_column_names'))))
-        LOOP
-            EXECUTE format('SELECT cellshift.format_value(($1).%s)', column_name) INTO value USING image;
-            -- In a table without ancestors, value is the tenant's key.
-            IF value IS NOT NULL AND (fenced.ancestors <> '{}' OR cellshift.get_state(value) <> 'active') THEN
-                RAISE EXCEPTION 'this row of table % may belong to a tenant that is moving or has left, because a migration has replaced column % of table % with one that lacks its values',
-                    root::regclass, cellshift.quote_name(former.name), former.relation::regclass USING ERRCODE = 'object_not_in_prerequisite_state',
-                    HINT = 'Give both columns their previous names. Then, under cellshift migrate, copy the values to the new column, rename both, and drop the old one last.';
-            END IF;
-        END LOOP;
-    END LOOP;
+    SELECT relation, unnest(cellshift.list_former_owner_columns(fenced_table)) AS name INTO former FROM cellshift.fenced_table WHERE relation = ANY (fenced.ancestors || fenced.relation);
+    IF NOT FOUND THEN
+        RETURN;
+    ELSIF cellshift.evaluate_template(cellshift.bind_record(fenced), 'needs_owner', image, true) IS NOT FALSE AND cellshift.has_former_owner(root, image, false, '{}') THEN
+        RAISE EXCEPTION 'this row of table % may belong to a tenant that is moving or has left, because a migration has replaced column % of table % with one that lacks its values',
+            root::regclass, cellshift.quote_name(former.name), former.relation::regclass USING ERRCODE = 'object_not_in_prerequisite_state',
+            HINT = 'Give both columns their previous names. Then, under cellshift migrate, copy the values to the new column, rename both, and drop the old one last.';
+    END IF;
 END $$;
