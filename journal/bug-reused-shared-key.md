@@ -4,14 +4,23 @@
 
 **Symptom.** An exporting tenant deleted a shared row, or changed its key. A neighbour then created a row with that key. The move, or a revert, took it along, and the purge deleted it from the neighbour's cell.
 
-**Cause.** An assignment names a key, and outlives its row. Only a purged tenant's keys were released.
+**Cause.** Assignments, requests and creator records name a key, and outlive their row.
 
-**Fix.** A session that names another tenant, and gives a row such a key, adds a request of the stage `reused` under the assignee's lock, so the seal fails until it is handled. The mover releases the key, unless its tenant references it or has created it again.
+**The first fix, replaced.** The trigger only asked the mover to release the key. Until then the stale assignment spread, to a row that the new one referenced and to its next key. It also missed sessions without a tenant, and the time before the export.
 
-**Rejected.** Deleting the assignment in the trigger: without a foreign key, the tenant can still reference the key, and only the mover searches for that. Deleting it with the row: a stale connection could then create the row again on the old cell.
+**Fix.** Each kind of record now ends when another row gets its key.
 
-**Cost and limits.** One more round trip for a batch of created rows, which a pause has only if a session without a tenant has created one. A key that is reused between preflight and the start of the export is not noticed, since no trigger reads assignments then.
+| Record | End |
+|---|---|
+| An assignment | The trigger of the new row deletes it, in any session, and requests the key for the former assignee. A change of key assigns the new key at once; two in a row had left the tenant's own row behind. |
+| A request | The mover keeps a new assignment only if the row is the tenant's creation, or tied to a confirmed row. It checks that when it assigns the key, and again after its wait. |
+| An assignment of preflight | It has the `xmin` of its snapshot. The export's first scan drops it if the row was written later, and requests what the tenant needs. |
+| A creator record, as after `TRUNCATE` | A row without a creator gets a newer record without a tenant. |
 
-**Test.** `sharing/reused-shared-key-takes-neighbours-row.sh` and `reused-shared-key-takes-residents-row-in-revert.sh`.
+**Rejected.** Deleting the assignment with its row: the key of an absent row is assigned too, and `TRUNCATE` has no row trigger. A check by the mover alone: two new rows that reference each other confirm each other.
 
-**Still open.** A tester of the fix found that the stale assignment spreads before its release: to a shared row that the new row references, and to its next key. Those requests do not record their origin, so the mover keeps them. No fix has been tried. `reused-shared-key-takes-neighbours-connected-row.sh` and `reused-then-changed-shared-key-takes-neighbours-row.sh` are expected to fail.
+**Wrong guess.** I took the tenant's write lock as proof that a transaction without a tenant had written its rows. An orphan or a reference takes it too, and so gave a neighbour's row to the moving tenant. Writes now take a lock of their own. A SERIALIZABLE predicate lock also counted as DDL there, which left the row without a creator.
+
+**Cost.** A lookup for each insert without a tenant, and one more search of the referrers for each new assignment, in the same round trip. Rows that change between preflight and the export are assigned twice. An unreferenced row that a session without a tenant truncates and loads again has no creator, and stays.
+
+**Test.** `sharing/reused-*.sh`, and `internal/fence/reused_keys_test.go`.

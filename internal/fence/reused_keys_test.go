@@ -110,5 +110,7 @@ func TestLockOfATenantDoesNotMakeItTheCreator(t *testing.T) {
 	f.exportSharedRows()
 	// A row with an absent parent locks every exporting tenant. A change of key takes the general path.
 	f.executeTransactions("INSERT INTO remark VALUES (1, 999); INSERT INTO person VALUES (10)", "UPDATE attachment SET id = 1001 WHERE id = 1000; INSERT INTO person VALUES (11)")
-	require.Equal(t, "11", f.getAssignedPersonIDs())
+	// A predicate lock on a table is no DDL.
+	f.execute(f.app, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; UPDATE person SET n = 1 WHERE id + 0 = 1; INSERT INTO person VALUES (12)")
+	require.Equal(t, "11 12", f.getAssignedPersonIDs())
 }

@@ -126,7 +126,7 @@ BEGIN
         SELECT set_config('cellshift.written_tenant', concat(prefix, CASE WHEN count(*) = 1 THEN min(tenant) END), true) INTO cached
         FROM cellshift.ownership JOIN held ON locktype = 'advisory' AND objsubid = 1 AND (classid::bigint << 32 | objid::bigint) = cellshift.get_written_tenant_lock(tenant)
         WHERE state = 'exporting' AND NOT EXISTS (
-            SELECT FROM held JOIN pg_class ON oid = relation WHERE relpersistence <> 't' AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'));
+            SELECT FROM held JOIN pg_class ON oid = relation WHERE relpersistence <> 't' AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock'));
     END IF;
     RETURN nullif(substr(cached, length(prefix) + 1), '');
 END $$;
