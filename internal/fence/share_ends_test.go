@@ -125,3 +125,64 @@ func TestGrantIsNoSchemaChange(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+// countForeignIDsSQL counts the tickets whose ID is outside the cell's share.
+const countForeignIDsSQL = "SELECT count(*) FROM ticket, cellshift.sequence_share WHERE id NOT BETWEEN SYMMETRIC first_value AND last_value"
+
+func TestInsertAfterSequenceResetGetsUnusedIDOfShare(t *testing.T) {
+	t.Parallel()
+	for name, tables := range map[string]string{
+		"integer":    ticketTable,
+		"descending": "CREATE TABLE ticket (id bigint GENERATED ALWAYS AS IDENTITY (INCREMENT -3 MAXVALUE 100 CACHE 5) PRIMARY KEY, org_id bigint)",
+		"partitioned": `CREATE TABLE ticket (id smallserial PRIMARY KEY, org_id bigint) PARTITION BY HASH (id);
+			CREATE TABLE ticket_0 PARTITION OF ticket FOR VALUES WITH (MODULUS 1, REMAINDER 0)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newShareFixture(t, tables)
+			for _, resetSQL := range []string{
+				"SELECT setval('ticket_id_seq', 7)", "SELECT setval('ticket_id_seq', 7, false)", "ALTER SEQUENCE ticket_id_seq RESTART", "TRUNCATE ticket RESTART IDENTITY",
+			} {
+				f.execute(f.app, "DELETE FROM ticket;"+ticketInsert)
+				f.execute(f.app, resetSQL+";"+ticketInsert+";"+ticketInsert)
+				require.Equal(t, "0", f.queryText(f.admin, countForeignIDsSQL), resetSQL)
+				require.True(t, f.hasLowReserve(), resetSQL)
+				require.NoError(t, f.assignShares("cell-1"))
+			}
+		})
+	}
+}
+
+func TestInsertAfterSequenceResetKeepsCurrval(t *testing.T) {
+	t.Parallel()
+	f := newShareFixture(t, ticketTable)
+	f.execute(f.app, "SELECT setval('ticket_id_seq', 7); INSERT INTO ticket VALUES (currval('ticket_id_seq'), 1)")
+	require.Equal(t, "7", f.queryText(f.app, "SELECT id FROM ticket"))
+}
+
+// After a move, max(id) of the old copy is in the new owner's share.
+func TestInsertInDistantShareOfOtherCellIsRefused(t *testing.T) {
+	t.Parallel()
+	const tables = "CREATE TABLE ticket (id bigserial PRIMARY KEY, org_id bigint)"
+	f := newShareFixture(t, tables)
+	distant := shareFixture{newFixture(t, tables, ""), f.store}
+	require.NoError(t, distant.assignShares("cell-3"))
+	require.NoError(t, f.assignShares("cell-1"))
+	distantID := distant.queryText(distant.app, "SELECT nextval('ticket_id_seq')")
+	f.requireExceededShare("ALTER SEQUENCE ticket_id_seq RESTART " + distantID + ";" + ticketInsert)
+	f.requireExceededShare("SELECT setval('ticket_id_seq', " + distantID + ");" + ticketInsert)
+	require.True(t, f.hasLowReserve())
+	require.NoError(t, f.assignShares("cell-1"))
+	f.execute(f.app, ticketInsert)
+}
+
+// A failover can keep a grant's setval and lose its commit, as this rollback does.
+func TestInsertAfterInterruptedGrantIsAdmitted(t *testing.T) {
+	t.Parallel()
+	f := newShareFixture(t, ticketTable)
+	f.execute(f.admin, `SELECT setval(sequence_name, last_value - 10) FROM cellshift.sequence_share;
+		ALTER TABLE cellshift.sequence_setting ADD CHECK (false) NOT VALID`)
+	require.True(t, pg.HasCode(f.assignShares("cell-1"), pgerrcode.CheckViolation))
+	require.Equal(t, "1", f.queryText(f.admin, "SELECT count(*) FROM cellshift.sequence_share WHERE pg_sequence_last_value(sequence_name::regclass) > last_value"))
+	f.execute(f.app, ticketInsert)
+}

@@ -84,7 +84,7 @@ func applyAllocation(ctx context.Context, current *survey, decided allocation) e
 			unlocked = append(unlocked, granted)
 			continue
 		}
-		switch err := applyLockedGrant(ctx, current, granted, decided.enforcedNames); {
+		switch err := applyLockedGrant(ctx, current, granted, decided.enforced); {
 		case err == nil:
 		case needsLock:
 			lockErrors = append(lockErrors, err)
@@ -92,6 +92,10 @@ func applyAllocation(ctx context.Context, current *survey, decided allocation) e
 			staleNames = append(staleNames, granted.sequence.name)
 			unlocked = append(unlocked, granted)
 		}
+	}
+	// A locked jump is atomic, because ALTER SEQUENCE gives the sequence new storage.
+	if err := admitJumps(ctx, current.conn, decided.enforced, unlocked); err != nil {
+		return errors.Join(append(lockErrors, err)...)
 	}
 
 	batch := newExclusiveBatch()
@@ -105,12 +109,12 @@ func applyAllocation(ctx context.Context, current *survey, decided allocation) e
 	if len(staleNames) > 0 {
 		batch.Queue(recordStaleCachesSQL, staleNames)
 	}
-	queueShareEnds(batch, decided.enforcedNames)
+	queueShareEnds(batch, decided.enforced, nil)
 	return errors.Join(append(lockErrors, current.conn.SendBatch(ctx, batch).Close())...)
 }
 
 // applyLockedGrant blocks nextval during the jump, and discards the values that sessions have cached.
-func applyLockedGrant(ctx context.Context, current *survey, granted grant, enforcedNames []string) error {
+func applyLockedGrant(ctx context.Context, current *survey, granted grant, enforced []enforcedSequence) error {
 	lockSQL := granted.sequence.getLockSQL()
 	isExceeded := granted.sequence.hasExceededShare()
 	for attempt := 1; ; attempt++ {
@@ -127,7 +131,7 @@ func applyLockedGrant(ctx context.Context, current *survey, granted grant, enfor
 			batch.Queue(lockSQL)
 		}
 		queueGrants(batch, current.holder, []grant{granted}, 0)
-		queueShareEnds(batch, enforcedNames)
+		queueShareEnds(batch, enforced, nil)
 		err := current.conn.SendBatch(ctx, batch).Close()
 		if err == nil {
 			return nil

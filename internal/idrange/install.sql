@@ -77,6 +77,20 @@ $$;
 CREATE OR REPLACE FUNCTION cellshift.wait_for_share_grant() RETURNS void
 LANGUAGE sql AS 'SELECT pg_catalog.pg_advisory_xact_lock_shared(@lock_key@)';
 
+CREATE OR REPLACE FUNCTION cellshift.lock_shares() RETURNS void
+LANGUAGE sql AS 'SELECT pg_catalog.pg_advisory_xact_lock(@lock_key@)';
+
+-- Unlike pg_sequence_last_value, this is not NULL after a RESTART, or a setval without is_called.
+CREATE OR REPLACE FUNCTION cellshift.get_sequence_position(sequence_oid regclass, OUT last_value bigint)
+LANGUAGE plpgsql STRICT AS $$
+BEGIN
+    last_value := pg_catalog.pg_sequence_last_value(sequence_oid);
+    IF last_value IS NULL THEN
+        EXECUTE pg_catalog.format('SELECT last_value FROM %s', sequence_oid) INTO last_value;
+    END IF;
+END
+$$;
+
 -- Replaces the fence's get_share_ends, unless it returns share_ends already. The caller holds the share lock.
 CREATE OR REPLACE FUNCTION cellshift.define_share_ends(share_ends jsonb) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -90,7 +104,8 @@ END
 $$;
 -- The digest of this file, by which a later release replaces the functions.
 COMMENT ON FUNCTION cellshift.offset_sequences IS '@digest@';
-REVOKE ALL ON FUNCTION cellshift.offset_sequences, cellshift.offset_new_sequences, cellshift.wait_for_share_grant, cellshift.define_share_ends FROM PUBLIC;
+REVOKE ALL ON FUNCTION cellshift.offset_sequences, cellshift.offset_new_sequences, cellshift.wait_for_share_grant, cellshift.lock_shares,
+    cellshift.get_sequence_position, cellshift.define_share_ends FROM PUBLIC;
 
 -- Event triggers fire in name order, and this one must follow the one that fences a new table.
 DO $$

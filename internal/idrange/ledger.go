@@ -72,8 +72,8 @@ type allocation struct {
 	orderedNames []string
 	// exhaustedNames are the sequences that need a share and cannot get one.
 	exhaustedNames []string
-	// enforcedNames are the other sequences, whose shares the fence enforces.
-	enforcedNames []string
+	// enforced has the other sequences.
+	enforced []enforcedSequence
 }
 
 type grant struct {
@@ -148,7 +148,7 @@ func (l *ledger) allocateShares(surveys []*survey) (allocations []allocation, in
 				}
 			}
 			if !slices.Contains(result.exhaustedNames, state.name) {
-				result.enforcedNames = append(result.enforcedNames, state.name)
+				result.enforced = append(result.enforced, enforcedSequence{sequenceKey: state.sequenceKey})
 				if entry.canPreserveOrder(state) {
 					result.orderedNames = append(result.orderedNames, state.name)
 				}
@@ -159,6 +159,11 @@ func (l *ledger) allocateShares(surveys []*survey) (allocations []allocation, in
 			}
 		}
 		allocations = append(allocations, result)
+	}
+	for _, result := range allocations {
+		for index, state := range result.enforced {
+			result.enforced[index].high = l.Sequences[state.String()].High
+		}
 	}
 	return allocations, invalidatedShares
 }

@@ -15,11 +15,11 @@ import (
 var ErrOutOfOrder = errors.New("target sequence is behind the source sequence")
 
 const (
-	sequencePositionsSQL = `SELECT sequence_name, is_descending, pg_sequence_last_value(sequence), ` + hasStaleCacheSQL + `
+	sequencePositionsSQL = `SELECT sequence_name, is_descending, cellshift.get_sequence_position(sequence), ` + hasStaleCacheSQL + `
 		FROM cellshift.sequence_share, to_regclass(sequence_name) sequence WHERE is_ordered AND sequence IS NOT NULL`
 	// columnPositionsSQL is slower, since it reads the dependencies of all sequences.
 	columnPositionsSQL = sequenceUseSQL + `
-		SELECT column_key, is_descending, pg_sequence_last_value(s.seqrelid), ` + hasStaleCacheSQL + `
+		SELECT column_key, is_descending, cellshift.get_sequence_position(s.seqrelid), ` + hasStaleCacheSQL + `
 		FROM cellshift.sequence_share
 		JOIN sequence_use u ON u.sequence_oid = to_regclass(sequence_name)
 		JOIN pg_sequence s ON s.seqrelid = u.sequence_oid, LATERAL ` + columnKeySQL + ` AS supplied(column_key)
@@ -70,13 +70,10 @@ func readOrderedPositions(ctx context.Context, q pg.Querier, positionsSQL string
 	rows, _ := q.Query(ctx, positionsSQL)
 	positions := map[sequenceKey]orderedPosition{}
 	var key sequenceKey
-	var value *int64
+	var value int64
 	var position orderedPosition
 	_, err := pgx.ForEachRow(rows, []any{&key.name, &key.isDescending, &value, &position.hasStaleCache}, func() error {
-		position.lastValue = 0 // A restarted sequence has no last value.
-		if value != nil {
-			position.lastValue = key.toOrdinal(*value)
-		}
+		position.lastValue = key.toOrdinal(value)
 		positions[key] = position
 		return nil
 	})

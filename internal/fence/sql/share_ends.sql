@@ -1,8 +1,10 @@
 -- Refuses inserts while a sequence of their table is past the end of the cell's share, where it issues the IDs of another cell.
+-- A sequence that the application has set before its share returns to it before an insert draws a value.
 -- As with the filter, sessions read the shares as constants in cached plans, whatever their snapshot.
 
 -- Package idrange replaces this function in the transaction that moves a sequence to a new share. The result maps a
--- table's OID to an array with one object per sequence: its OID and name, and the refused positions from low_value to high_value.
+-- table's OID to an array with one object per sequence: its OID and name, its share from first_value to last_value,
+-- the refused positions from low_value to high_value, and granted_value, the end of the last share of any cell.
 DO $$
 BEGIN
     IF to_regproc('cellshift.get_share_ends') IS NULL THEN
@@ -10,13 +12,23 @@ BEGIN
     END IF;
 END $$;
 
--- Returns {sequence, low_value, high_value} for each sequence of a table, or NULL. The comparison of names omits the OIDs of a restored dump.
-CREATE OR REPLACE FUNCTION cellshift.parse_share_ends(table_ends jsonb) RETURNS bigint[]
-LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+-- Parses one table's array of get_share_ends. The comparison of names omits the OIDs of a restored dump.
+CREATE OR REPLACE FUNCTION cellshift.list_table_shares(table_ends jsonb)
+RETURNS TABLE (oid oid, is_descending boolean, first_value bigint, last_value bigint, low_value bigint, high_value bigint, granted_value bigint)
+LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+#variable_conflict use_column
 BEGIN
-    RETURN (SELECT array_agg(ARRAY[sequence_oid::bigint, low_value, high_value])
-        FROM jsonb_to_recordset(table_ends) AS share_end(sequence_oid oid, sequence_name text, low_value bigint, high_value bigint)
-        WHERE sequence_oid::regclass::text = sequence_name);
+    RETURN QUERY SELECT sequence_oid, is_descending, first_value, last_value, low_value, high_value, granted_value
+    FROM jsonb_to_recordset(table_ends) AS share_end(sequence_oid oid, sequence_name text, is_descending boolean,
+        first_value bigint, last_value bigint, low_value bigint, high_value bigint, granted_value bigint)
+    WHERE sequence_oid::regclass::text = sequence_name;
+END $$;
+
+-- Returns {sequence, low_value, high_value} for each sequence of a table, or NULL.
+CREATE OR REPLACE FUNCTION cellshift.parse_share_ends(table_ends jsonb) RETURNS bigint[]
+LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT array_agg(ARRAY[oid::bigint, low_value, high_value]) FROM cellshift.list_table_shares(table_ends));
 END $$;
 
 -- Returns a sequence of share_ends that is at a refused position, or NULL. has_table_privilege is NULL for a dropped one.
@@ -40,18 +52,20 @@ CREATE OR REPLACE FUNCTION cellshift.refuse_exceeded_share(root oid) RETURNS boo
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     sequence_oid oid;
+    is_beyond_all_shares boolean;
 BEGIN
     BEGIN -- The first lock waits for the grant, the second makes the session process invalidations, and the rollback releases both.
         PERFORM cellshift.wait_for_share_grant();
         LOCK TABLE cellshift.sequence_share IN ROW SHARE MODE;
         sequence_oid := cellshift.find_exceeded_share(cellshift.parse_share_ends(cellshift.get_share_ends() -> root::text));
+        SELECT CASE WHEN is_descending THEN pg_sequence_last_value(oid) < granted_value ELSE pg_sequence_last_value(oid) > granted_value END
+        INTO is_beyond_all_shares FROM cellshift.list_table_shares(cellshift.get_share_ends() -> root::text) WHERE oid = sequence_oid;
         RAISE SQLSTATE 'CS006';
     EXCEPTION WHEN SQLSTATE 'CS006' THEN
         NULL;
     END;
-    -- No controller can see this transaction's RESTART before its commit, so a repetition would fail as well.
-    IF sequence_oid IS NULL OR EXISTS (
-        SELECT FROM pg_sequence WHERE seqrelid = sequence_oid AND CASE WHEN age(xmin) <= 0 THEN pg_xact_status(cellshift.widen_xid(xmin)) = 'in progress' END) THEN
+    -- No controller can see this transaction's RESTART before its commit, so a repetition would fail as well. No cell has a share beyond granted_value.
+    IF sequence_oid IS NULL OR is_beyond_all_shares AND EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = sequence_oid AND mode = 'ShareRowExclusiveLock') THEN
         RETURN false;
     END IF;
     RAISE EXCEPTION 'sequence % is past the end of this cell''s share, so another cell can have its values', sequence_oid::regclass
@@ -63,3 +77,92 @@ CREATE OR REPLACE FUNCTION cellshift.render_share_guard(root oid) RETURNS text
 LANGUAGE sql STABLE RETURN format($sql$
         WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.find_exceeded_share(cellshift.parse_share_ends(
             pg_catalog.jsonb_object_field(cellshift.get_share_ends(), %1$L))) IS NOT NULL AND cellshift.refuse_exceeded_share(%1$L) THEN false$sql$, root);
+
+-- The sequences of root that are before their shares, as after setval to max(id) or a RESTART, with the start of each share's last fifth. The earlier
+-- position is lost, but the controllers replace a share when a quarter of it is left, also before each move. So no other cell has a value of that fifth.
+CREATE OR REPLACE FUNCTION cellshift.list_reset_sequences(root oid) RETURNS TABLE (sequence_oid oid, new_position bigint)
+LANGUAGE plpgsql AS $$
+DECLARE
+    share record;
+    old_position numeric;
+BEGIN
+    FOR share IN
+        SELECT * FROM cellshift.list_table_shares(cellshift.get_share_ends() -> root::text) JOIN pg_sequence ON seqrelid = oid
+        WHERE is_descending = (seqincrement < 0) AND NOT seqcycle AND least(first_value, last_value) >= seqmin AND greatest(first_value, last_value) <= seqmax
+            AND has_table_privilege(oid, 'SELECT') AND has_table_privilege(oid, 'UPDATE')
+    LOOP
+        EXECUTE format('SELECT last_value FROM %s', share.oid::regclass) INTO old_position;
+        IF (share.first_value - old_position) * share.seqincrement > 0 THEN
+            sequence_oid := share.oid;
+            -- A multiple of the increment keeps the residue.
+            new_position := old_position + share.seqincrement * ceil((share.last_value - (share.last_value::numeric - share.first_value) / 5 - old_position) / share.seqincrement);
+            RETURN NEXT;
+        END IF;
+    END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION cellshift.advance_reset_sequences(root oid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF EXISTS (SELECT FROM cellshift.list_reset_sequences(root)) THEN
+        BEGIN -- Two concurrent calls of setval could issue a value twice. The rollback releases the locks, and does not undo setval.
+            PERFORM cellshift.lock_shares();
+            LOCK TABLE cellshift.sequence_share IN ROW SHARE MODE;
+            PERFORM setval(sequence_oid, new_position, false) FROM cellshift.list_reset_sequences(root); -- is_called would change the session's currval.
+            RAISE SQLSTATE 'CS006';
+        EXCEPTION WHEN SQLSTATE 'CS006' THEN
+            NULL;
+        END;
+    END IF;
+END $$;
+
+-- Maps a table's OID to {sequence, lowest value, highest value} for each of its sequences: the positions that are not before its share.
+CREATE OR REPLACE FUNCTION cellshift.parse_share_starts(share_ends jsonb) RETURNS jsonb
+LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    RETURN (SELECT jsonb_object_agg(key, (
+        SELECT array_agg(CASE WHEN is_descending THEN ARRAY[oid::bigint, '-9223372036854775808', first_value] ELSE ARRAY[oid::bigint, first_value, 9223372036854775807] END)::text
+        FROM cellshift.list_table_shares(value) WHERE first_value IS NOT NULL)) FROM jsonb_each(share_ends));
+END $$;
+
+-- False if advance_reset_sequences has nothing to do. This runs with the writer's search_path.
+CREATE OR REPLACE FUNCTION cellshift.may_have_reset_sequence(root oid) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+    share_starts pg_catalog.int8[] := pg_catalog.jsonb_object_field_text(cellshift.parse_share_starts(cellshift.get_share_ends()), root::pg_catalog.text)::pg_catalog.int8[];
+    share_start pg_catalog.int8[];
+    last_value pg_catalog.int8;
+BEGIN
+    IF share_starts IS NOT NULL THEN
+        FOREACH share_start SLICE 1 IN ARRAY share_starts LOOP
+            -- It is NULL after a RESTART.
+            last_value := CASE WHEN pg_catalog.has_table_privilege(share_start[1]::pg_catalog.oid, 'SELECT') THEN pg_catalog.pg_sequence_last_value(share_start[1]::pg_catalog.oid) END;
+            IF (last_value OPERATOR(pg_catalog.>=) share_start[2] AND last_value OPERATOR(pg_catalog.<=) share_start[3]) IS NOT TRUE THEN
+                RETURN true;
+            END IF;
+        END LOOP;
+    END IF;
+    RETURN false;
+END $$;
+
+-- Runs before each INSERT or COPY into a table with a sequence, and so before its defaults.
+CREATE OR REPLACE FUNCTION cellshift.guard_sequences() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+    root pg_catalog.oid := coalesce(pg_catalog.pg_partition_root(TG_RELID)::pg_catalog.oid, TG_RELID);
+BEGIN
+    IF cellshift.may_have_reset_sequence(root) THEN
+        PERFORM cellshift.advance_reset_sequences(root);
+    END IF;
+    RETURN NULL;
+END $$;
+
+-- True if a column of the table is an identity, or has a default that names another relation, as nextval does.
+CREATE OR REPLACE FUNCTION cellshift.has_sequence_column(table_oid oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attidentity <> '' AND NOT attisdropped) OR EXISTS (
+        SELECT FROM pg_attrdef, LATERAL (SELECT refobjid FROM pg_depend
+            WHERE (classid, objid, refclassid) = ('pg_attrdef'::regclass, pg_attrdef.oid, 'pg_class'::regclass) OFFSET 0) AS used
+        WHERE adrelid = table_oid AND refobjid <> table_oid);
+END $$;

@@ -39,6 +39,7 @@ JOIN LATERAL (VALUES
         SELECT FROM pg_attribute WHERE attrelid = fenced.relation AND fenced.definition -> 'key_column_names' ? attname AND (atthasdef OR attidentity <> '')) END),
     ('cellshift_fence_' || fenced.relation, 'O', 29, 'fence_' || fenced.relation, true),
     ('cellshift_replica_' || fenced.relation, 'R', 29, 'fence_' || fenced.relation, true),
+    ('cellshift_sequences', 'O', 6, 'guard_sequences', member.relkind <> 'f' AND NOT fenced.definition ? 'is_local' AND cellshift.has_sequence_column(fenced.relation)),
     ('cellshift_truncate', 'A', 34, 'guard_truncate', (NOT tree.is_shared OR fenced.definition ? 'is_immutable') AND member.relkind = 'r')
 ) AS expected(name, mode, type, function_name, is_needed) ON expected.is_needed;
 
@@ -181,9 +182,9 @@ BEGIN
         -- Partitions inherit row triggers.
         IF expected.is_missing AND (expected.relation = fenced_root OR expected.type & 1 = 0) THEN
             EXECUTE format('CREATE OR REPLACE TRIGGER %I %s ON %s FOR EACH %s %s EXECUTE FUNCTION cellshift.%I()', expected.name,
-                CASE expected.type WHEN 34 THEN 'BEFORE TRUNCATE' WHEN 7 THEN 'BEFORE INSERT' WHEN 9 THEN 'AFTER DELETE' WHEN 17 THEN 'AFTER UPDATE'
+                CASE expected.type WHEN 34 THEN 'BEFORE TRUNCATE' WHEN 6 THEN 'BEFORE INSERT' WHEN 7 THEN 'BEFORE INSERT' WHEN 9 THEN 'AFTER DELETE' WHEN 17 THEN 'AFTER UPDATE'
                     WHEN 25 THEN 'AFTER UPDATE OR DELETE' ELSE 'AFTER INSERT OR UPDATE OR DELETE' END,
-                expected.relation::regclass, CASE expected.type WHEN 34 THEN 'STATEMENT' ELSE 'ROW' END,
+                expected.relation::regclass, CASE expected.type & 1 WHEN 0 THEN 'STATEMENT' ELSE 'ROW' END,
                 CASE WHEN expected.function_name = 'mark_nested_change' THEN 'WHEN (pg_trigger_depth() > 0)'
                     WHEN expected.mode = 'R' THEN format(
                         'WHEN (CASE WHEN current_setting(''cellshift.mover'', true) = ''on'' THEN NOT pg_has_role(SESSION_USER, %L, ''MEMBER'') ELSE true END)',
