@@ -42,11 +42,12 @@ func (s *sequence) getLockSQL() string {
 }
 
 // discardStaleCaches makes one attempt per sequence. After a failure the record stays, so CheckOrder fails and the next call repeats the attempt.
-func discardStaleCaches(ctx context.Context, current *survey, isMoveTarget bool) error {
+// isStale is true if that applies to an ordered sequence.
+func discardStaleCaches(ctx context.Context, current *survey, isMoveTarget bool) (isStale bool, err error) {
 	rows, _ := current.conn.Query(ctx, `SELECT sequence_name FROM cellshift.sequence_share WHERE `+hasStaleCacheSQL)
 	staleNames, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
-		return err
+		return false, err
 	}
 	for _, state := range current.sequences {
 		if !slices.Contains(staleNames, state.name) {
@@ -54,9 +55,10 @@ func discardStaleCaches(ctx context.Context, current *survey, isMoveTarget bool)
 		}
 		if err := discardCache(ctx, current.conn, state, isMoveTarget); err != nil {
 			slog.WarnContext(ctx, "sessions keep cached sequence values", "cell", current.cellName, "sequence", state.name, "error", err)
+			isStale = isStale || slices.Contains(current.orderedNames, state.name)
 		}
 	}
-	return nil
+	return isStale, nil
 }
 
 func discardCache(ctx context.Context, conn *pgx.Conn, state *sequence, isMoveTarget bool) error {

@@ -7,7 +7,7 @@
 // delayed call can therefore waste a range, but cannot cause an overlap.
 //
 // A share is applied with setval, and replaced when a quarter of it is left. Its end is not a
-// MAXVALUE: the fence refuses inserts while a sequence is past it.
+// MAXVALUE: the fence refuses inserts while a sequence is past it, and advances one that is before it.
 package idrange
 
 import (
@@ -131,6 +131,13 @@ func (a allocator) reconcileCells(ctx context.Context, names []domain.CellName) 
 		return false, err
 	}
 
+	isMove := names[0] == a.source && len(names) > 1
+	if isMove {
+		if surveys[1].hasStaleCache, err = discardStaleCaches(ctx, surveys[1], true); err != nil {
+			return false, fmt.Errorf("discard cached sequence values on cell %s: %w", names[1], err)
+		}
+	}
+
 	var allocations []allocation
 	err = updateLedger(ctx, a.store, func(current *ledger) {
 		allocations, invalidatedShares = current.allocateShares(surveys)
@@ -145,10 +152,11 @@ func (a allocator) reconcileCells(ctx context.Context, names []domain.CellName) 
 		return false, err
 	}
 	return invalidatedShares, runPerCell(names, "apply sequence shares", func(index int) error {
-		if err := applyAllocation(ctx, surveys[index], allocations[index]); err != nil {
+		if err := applyAllocation(ctx, surveys[index], allocations[index]); err != nil || surveys[index].hasStaleCache {
 			return err
 		}
-		return discardStaleCaches(ctx, surveys[index], names[0] == a.source && index > 0)
+		_, err := discardStaleCaches(ctx, surveys[index], isMove && index > 0)
+		return err
 	})
 }
 

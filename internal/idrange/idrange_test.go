@@ -289,3 +289,12 @@ func TestReleaseCellRemovesObjects(t *testing.T) {
 	f.execSQL("a", `DROP SCHEMA cellshift RESTRICT`)
 	require.Equal(t, id+1, f.insertRow("a", "items"))
 }
+
+func TestCheckOrderReadsPositionThatIsNotCalled(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, wideDDL, "a", "b")
+	f.assignShares("a", "b")
+	f.execSQL("b", `SELECT setval('items_id_seq', nextval('items_id_seq') + 1, false)`)
+	f.prepareMove("a", "b")
+	require.NoError(t, CheckOrder(t.Context(), pgtest.Connect(t, f.cells["a"]), pgtest.Connect(t, f.cells["b"])))
+}

@@ -29,6 +29,12 @@ INSERT INTO cellshift.stale_sequence_cache
 SELECT sequence_name, pg_relation_filenode(seqrelid) FROM cellshift.sequence_share JOIN pg_sequence ON seqrelid = to_regclass(sequence_name)
 WHERE seqcache > 1 ON CONFLICT DO NOTHING;
 
+-- Each sequence's position at the latest purge. The purged tenant has values up to it, which max(id) no longer shows.
+CREATE TABLE IF NOT EXISTS cellshift.purged_position (
+    sequence_name text PRIMARY KEY,
+    purged_value bigint NOT NULL
+);
+
 -- A migration creates the same sequence on every cell, and rows arrive before a controller
 -- has granted shares. Until then, each cell issues from its own 1/256 of the range below the shares.
 CREATE OR REPLACE FUNCTION cellshift.offset_sequences(relations oid[]) RETURNS void
@@ -91,21 +97,39 @@ BEGIN
 END
 $$;
 
--- Replaces the fence's get_share_ends, unless it returns share_ends already. The caller holds the share lock.
+-- Replaces the fence's get_share_ends, unless it is current. It adds each purged_value that is in its share. The caller holds the share lock.
 CREATE OR REPLACE FUNCTION cellshift.define_share_ends(share_ends jsonb) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
-    source text := format('SELECT %L::pg_catalog.jsonb', share_ends);
+    source text := format('SELECT %L::pg_catalog.jsonb', (
+        SELECT COALESCE(jsonb_object_agg(key, (
+            SELECT jsonb_agg(share_end || COALESCE((
+                SELECT jsonb_build_object('purged_value', purged_value) FROM cellshift.purged_position WHERE sequence_name = share_end ->> 'sequence_name'
+                    AND purged_value BETWEEN SYMMETRIC (share_end -> 'first_value')::bigint AND (share_end -> 'last_value')::bigint), '{}'))
+            FROM jsonb_array_elements(value) AS share_end)), '{}') FROM jsonb_each(share_ends)));
 BEGIN
     IF (SELECT prosrc <> source FROM pg_proc WHERE oid = to_regproc('cellshift.get_share_ends')) THEN
         PERFORM cellshift.execute_without_event_triggers(format('CREATE OR REPLACE FUNCTION cellshift.get_share_ends() RETURNS jsonb LANGUAGE sql IMMUTABLE AS %L', source));
     END IF;
 END
 $$;
+
+CREATE OR REPLACE FUNCTION cellshift.record_purged_positions() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cellshift.lock_shares();
+    INSERT INTO cellshift.purged_position
+    SELECT DISTINCT sequence_name, purged_value FROM cellshift.sequence_share,
+        cellshift.get_sequence_position((SELECT seqrelid FROM pg_sequence WHERE seqrelid = to_regclass(sequence_name))) AS positions(purged_value)
+    WHERE purged_value BETWEEN SYMMETRIC first_value AND last_value
+    ON CONFLICT (sequence_name) DO UPDATE SET purged_value = excluded.purged_value;
+    PERFORM cellshift.define_share_ends(cellshift.get_share_ends());
+END
+$$;
 -- The digest of this file, by which a later release replaces the functions.
 COMMENT ON FUNCTION cellshift.offset_sequences IS '@digest@';
 REVOKE ALL ON FUNCTION cellshift.offset_sequences, cellshift.offset_new_sequences, cellshift.wait_for_share_grant, cellshift.lock_shares,
-    cellshift.get_sequence_position, cellshift.define_share_ends FROM PUBLIC;
+    cellshift.get_sequence_position, cellshift.record_purged_positions, cellshift.define_share_ends FROM PUBLIC;
 
 -- Event triggers fire in name order, and this one must follow the one that fences a new table.
 DO $$

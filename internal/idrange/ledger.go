@@ -131,7 +131,7 @@ func (l *ledger) allocateShares(surveys []*survey) (allocations []allocation, in
 		for _, state := range current.sequences {
 			entry := l.getEntry(state)
 			var lowerBound ordinal
-			if entry.canPreserveOrder(state) {
+			if entry.canPreserveOrder(state) && !current.hasStaleCache {
 				lowerBound = lowerBounds[state.sequenceKey]
 				for _, column := range state.columns {
 					lowerBound = max(lowerBound, previousColumnBounds[column])

@@ -51,6 +51,11 @@ func comparePositions(ctx context.Context, source, target pg.Querier, positionsS
 	if err := group.Wait(); err != nil {
 		return false, fmt.Errorf("read sequence positions: %w", err)
 	}
+	for key, targetPosition := range targetPositions {
+		if targetPosition.hasStaleCache {
+			return false, fmt.Errorf("%w: %s", ErrCachedValues, key)
+		}
+	}
 	hasEqualNames = true
 	for key, sourcePosition := range sourcePositions {
 		targetPosition, isOrdered := targetPositions[key]
@@ -58,9 +63,6 @@ func comparePositions(ctx context.Context, source, target pg.Querier, positionsS
 		if isOrdered && targetPosition.lastValue < sourcePosition.lastValue {
 			return false, fmt.Errorf("%w: %s is at %d on the source and %d on the target",
 				ErrOutOfOrder, key, key.toValue(sourcePosition.lastValue), key.toValue(targetPosition.lastValue))
-		}
-		if targetPosition.hasStaleCache {
-			return false, fmt.Errorf("%w: %s", ErrCachedValues, key)
 		}
 	}
 	return hasEqualNames, nil

@@ -33,6 +33,9 @@ SELECT cellshift.define_share_ends(COALESCE(jsonb_object_agg(root, table_ends), 
     FROM share_end JOIN sequence_use USING (sequence_oid) GROUP BY 1
 ) AS fenced`
 
+// RecordPurgeSQL must commit before the purge of an old copy deletes a row. A sequence that is set back then does not repeat the copy's IDs.
+const RecordPurgeSQL = `DO $$ BEGIN IF to_regproc('cellshift.record_purged_positions') IS NOT NULL THEN PERFORM cellshift.record_purged_positions(); END IF; END $$`
+
 // enforcedSequence is a sequence whose share the fence enforces.
 type enforcedSequence struct {
 	sequenceKey

@@ -31,6 +31,8 @@ type survey struct {
 	cellIndex    int
 	sequences    []*sequence
 	orderedNames []string
+	// hasStaleCache is true for a move's target for which CheckOrder will return ErrCachedValues. Shares above the source's would be wasted.
+	hasStaleCache bool
 }
 
 // openSurvey installs this package's objects in a cell, and reads it. The caller closes the survey's conn.

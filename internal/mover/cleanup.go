@@ -12,6 +12,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/cleanup"
@@ -171,6 +172,9 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 		if hasRetainedRows {
 			if err := target.WaitForOldReaders(ctx, job.lease.Tenant, job.status.SetWaitingFor); err != nil {
 				return err
+			}
+			if err := fence.ExecuteDDL(ctx, target.Control, idrange.RecordPurgeSQL); err != nil {
+				return fmt.Errorf("record the positions of the sequences: %w", err)
 			}
 			if err := fence.RecordPurge(ctx, target.Control, job.lease); err != nil {
 				return err

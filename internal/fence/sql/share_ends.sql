@@ -4,7 +4,7 @@
 
 -- Package idrange replaces this function in the transaction that moves a sequence to a new share. The result maps a
 -- table's OID to an array with one object per sequence: its OID and name, its share from first_value to last_value,
--- the refused positions from low_value to high_value, and granted_value, the end of the last share of any cell.
+-- the refused positions from low_value to high_value, granted_value, the end of the last share of any cell, and optionally purged_value, its position at the latest purge.
 DO $$
 BEGIN
     IF to_regproc('cellshift.get_share_ends') IS NULL THEN
@@ -12,15 +12,15 @@ BEGIN
     END IF;
 END $$;
 
--- Parses one table's array of get_share_ends. The comparison of names omits the OIDs of a restored dump.
+-- Parses one table's array of get_share_ends. Another cell can have any value before start_value. The comparison of names omits the OIDs of a restored dump.
 CREATE OR REPLACE FUNCTION cellshift.list_table_shares(table_ends jsonb)
-RETURNS TABLE (oid oid, is_descending boolean, first_value bigint, last_value bigint, low_value bigint, high_value bigint, granted_value bigint)
+RETURNS TABLE (oid oid, is_descending boolean, first_value bigint, last_value bigint, low_value bigint, high_value bigint, granted_value bigint, start_value bigint)
 LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
 #variable_conflict use_column
 BEGIN
-    RETURN QUERY SELECT sequence_oid, is_descending, first_value, last_value, low_value, high_value, granted_value
+    RETURN QUERY SELECT sequence_oid, is_descending, first_value, last_value, low_value, high_value, granted_value, coalesce(purged_value, first_value)
     FROM jsonb_to_recordset(table_ends) AS share_end(sequence_oid oid, sequence_name text, is_descending boolean,
-        first_value bigint, last_value bigint, low_value bigint, high_value bigint, granted_value bigint)
+        first_value bigint, last_value bigint, low_value bigint, high_value bigint, granted_value bigint, purged_value bigint)
     WHERE sequence_oid::regclass::text = sequence_name;
 END $$;
 
@@ -78,7 +78,7 @@ LANGUAGE sql STABLE RETURN format($sql$
         WHEN TG_OP OPERATOR(pg_catalog.=) 'INSERT' AND cellshift.find_exceeded_share(cellshift.parse_share_ends(
             pg_catalog.jsonb_object_field(cellshift.get_share_ends(), %1$L))) IS NOT NULL AND cellshift.refuse_exceeded_share(%1$L) THEN false$sql$, root);
 
--- The sequences of root that are before their shares, as after setval to max(id) or a RESTART, with the start of each share's last fifth. The earlier
+-- The sequences of root that are before their start_value, as after setval to max(id) or a RESTART, with the start of each share's last fifth. The earlier
 -- position is lost, but the controllers replace a share when a quarter of it is left, also before each move. So no other cell has a value of that fifth.
 CREATE OR REPLACE FUNCTION cellshift.list_reset_sequences(root oid) RETURNS TABLE (sequence_oid oid, new_position bigint)
 LANGUAGE plpgsql AS $$
@@ -92,10 +92,11 @@ BEGIN
             AND has_table_privilege(oid, 'SELECT') AND has_table_privilege(oid, 'UPDATE')
     LOOP
         EXECUTE format('SELECT last_value FROM %s', share.oid::regclass) INTO old_position;
-        IF (share.first_value - old_position) * share.seqincrement > 0 THEN
+        IF (share.start_value - old_position) * share.seqincrement > 0 THEN
             sequence_oid := share.oid;
             -- A multiple of the increment keeps the residue.
-            new_position := old_position + share.seqincrement * ceil((share.last_value - (share.last_value::numeric - share.first_value) / 5 - old_position) / share.seqincrement);
+            new_position := old_position + share.seqincrement * ceil(greatest((share.start_value - old_position) / share.seqincrement + 1,
+                (share.last_value - (share.last_value::numeric - share.first_value) / 5 - old_position) / share.seqincrement));
             RETURN NEXT;
         END IF;
     END LOOP;
@@ -121,8 +122,8 @@ CREATE OR REPLACE FUNCTION cellshift.parse_share_starts(share_ends jsonb) RETURN
 LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
     RETURN (SELECT jsonb_object_agg(key, (
-        SELECT array_agg(CASE WHEN is_descending THEN ARRAY[oid::bigint, '-9223372036854775808', first_value] ELSE ARRAY[oid::bigint, first_value, 9223372036854775807] END)::text
-        FROM cellshift.list_table_shares(value) WHERE first_value IS NOT NULL)) FROM jsonb_each(share_ends));
+        SELECT array_agg(CASE WHEN is_descending THEN ARRAY[oid::bigint, '-9223372036854775808', start_value] ELSE ARRAY[oid::bigint, start_value, 9223372036854775807] END)::text
+        FROM cellshift.list_table_shares(value) WHERE start_value IS NOT NULL)) FROM jsonb_each(share_ends));
 END $$;
 
 -- False if advance_reset_sequences has nothing to do. This runs with the writer's search_path.
