@@ -128,10 +128,11 @@ func listUnfencedTables(schema *tenancy.Schema) []uint32 {
 
 // saveSettings stores what the SQL functions need to know of schema, and creates the event triggers if the role may.
 func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name domain.CellName) error {
-	const columns = "(cell_name, key_type, default_columns, unfenced_tables, missing_rules)"
+	const columns = "(cell_name, key_type, default_columns, unfenced_tables, missing_rules, sequence_rules)"
 	missingRules, _ := json.Marshal(schema.MissingRules) // Strings and booleans cannot fail.
-	values := fmt.Sprintf("(%s, %s, %s, %s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(schema.RootKey.GetBaseType()),
-		pg.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)), pg.QuoteLiteral(string(missingRules)))
+	sequenceRules, _ := json.Marshal(schema.Sequences.ListMatchers())
+	values := fmt.Sprintf("(%s, %s, %s, %s, %s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(schema.RootKey.GetBaseType()),
+		pg.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)), pg.QuoteLiteral(string(missingRules)), pg.QuoteLiteral(string(sequenceRules)))
 	err := ExecuteDDL(ctx, conn, pg.FormatSQL(`UPDATE cellshift.installation SET @columns@ = @values@ WHERE @columns@ <> @values@;
 		SELECT cellshift.set_deadlock_timeout();
 		UPDATE cellshift.forced_table SET is_ambiguous = NOT is_ambiguous WHERE is_ambiguous <> cellshift.has_application_policy(relation);

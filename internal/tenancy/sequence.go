@@ -146,6 +146,28 @@ func (rules SequenceRules) ListTenantNames(tenant domain.TenantKey) (names []Tab
 	return names
 }
 
+// SequenceMatcher is an entry under `sequences` for the fence's SQL.
+type SequenceMatcher struct {
+	Kind SequenceKind `json:"kind"`
+	// Expression is a regular expression for the schema and the name, separated by U+0001.
+	Expression     string `json:"expression"`
+	SchemaTemplate string `json:"schema_template"`
+	NameTemplate   string `json:"name_template"`
+}
+
+// ListMatchers returns the entries in the order in which GetKind tries them. The result is not nil.
+func (rules SequenceRules) ListMatchers() []SequenceMatcher {
+	matchers := []SequenceMatcher{}
+	for name, kind := range rules.exactKinds {
+		matchers = append(matchers, SequenceMatcher{kind, "^" + regexp.QuoteMeta(name.Schema+"\x01"+name.Name) + "$", name.Schema, name.Name})
+	}
+	slices.SortFunc(matchers, func(left, right SequenceMatcher) int { return cmp.Compare(left.Expression, right.Expression) })
+	for _, pattern := range rules.patterns {
+		matchers = append(matchers, SequenceMatcher{pattern.kind, strings.ReplaceAll(pattern.expression.String(), "\x00", "\x01"), pattern.name.Schema, pattern.name.Name})
+	}
+	return matchers
+}
+
 // ListStandaloneSequences returns the application's standalone sequences, in the order of their names.
 func ListStandaloneSequences(ctx context.Context, querier pg.Querier) ([]TableName, error) {
 	rows, _ := querier.Query(ctx, `SELECT nspname, relname FROM pg_catalog.pg_sequence

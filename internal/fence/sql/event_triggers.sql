@@ -31,7 +31,7 @@ BEGIN
         -- A function that is created during an extension's script would belong to the extension.
         relations := ARRAY(
             SELECT objid FROM pg_event_trigger_ddl_commands()
-            WHERE (object_type IN ('table', 'table column') OR TG_TAG = 'CREATE SEQUENCE' AND current_setting('cellshift.checked_tenant', true) <> '')
+            WHERE (object_type IN ('table', 'table column') OR TG_TAG = 'CREATE SEQUENCE')
                 AND schema_name NOT IN ('pg_temp', 'cellshift', 'cellshift_admin') AND NOT in_extension
             UNION
             SELECT polrelid FROM pg_event_trigger_ddl_commands() JOIN pg_policy ON pg_policy.oid = objid WHERE object_type = 'policy' AND NOT in_extension

@@ -57,11 +57,7 @@ BEGIN
         -- The migration commits before a freeze or after it, so the mover's last check of the catalog is final.
         PERFORM cellshift.lock_exporting_tenants('infinity');
     END IF;
-    -- A tenant's session can create its sequence on demand, which is a write of that tenant.
-    IF cellshift.get_checked_tenant() IS NOT NULL AND EXISTS (SELECT FROM pg_class WHERE oid = ANY (relations) AND relkind = 'S') THEN
-        PERFORM cellshift.raise_refusal(tenant_key, current_state)
-        FROM cellshift.get_checked_tenant() AS tenant_key, cellshift.lock_tenant(tenant_key) AS current_state WHERE current_state NOT IN ('active', 'exporting');
-    END IF;
+    PERFORM cellshift.guard_new_sequence(oid) FROM pg_class WHERE oid = ANY (relations) AND relkind = 'S';
     PERFORM cellshift.check_replaced_columns(relations), cellshift.follow_row_security(relations);
 END $$;
 

@@ -9,7 +9,7 @@ DECLARE
     statements text := concat(current_query(), E'\n', call_stack);
 BEGIN
     RETURN QUERY SELECT prosrc COLLATE "default", lanname = 'plpgsql' FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
-    WHERE pg_proc.oid >= 16384 AND lanispl AND pronamespace <> 'cellshift'::regnamespace
+    WHERE pg_proc.oid >= 16384 AND lanispl AND pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('cellshift', 'cellshift_admin'))
         AND (strpos(call_stack, quote_ident(proname) || '(') > 0 OR strpos(call_stack, proname || '"') > 0 OR strpos(call_stack, proname || '(') > 0);
     IF strpos(call_stack, 'inline_code_block') > 0 THEN
         RETURN QUERY SELECT statements, true;

@@ -33,3 +33,39 @@ BEGIN
     WHERE CASE WHEN tenant = tenant_key AND attempt = sealed_attempt THEN seqcycle OR pg_sequence_last_value(to_regclass(quoted_name)) = cellshift.get_sequence_limit(quoted_name) END;
     DELETE FROM cellshift.exhausted_sequence WHERE tenant = tenant_key;
 END $$;
+
+-- The tenants that are leaving or have left this cell, and whose own sequence has this name. See ListTenantNames in package tenancy.
+CREATE OR REPLACE FUNCTION cellshift.list_sequence_tenants(schema_name name, sequence_name name) RETURNS SETOF text
+LANGUAGE plpgsql SET jit = off AS $$
+BEGIN
+    RETURN QUERY
+    WITH rule AS MATERIALIZED (
+        SELECT entry.*, key_type FROM cellshift.installation,
+            ROWS FROM (jsonb_to_recordset(sequence_rules) AS (kind text, expression text, schema_template text, name_template text)) WITH ORDINALITY AS entry
+        WHERE concat(schema_name, chr(1), sequence_name) ~ expression)
+    SELECT DISTINCT tenant COLLATE "default" FROM rule, cellshift.ownership,
+        unnest(CASE key_type WHEN 'uuid' THEN ARRAY[tenant, replace(tenant, '-', '_'), replace(tenant, '-', '')] ELSE ARRAY[tenant] END) AS spelling
+    WHERE kind = 'tenant' AND (SELECT kind FROM rule ORDER BY ordinality LIMIT 1) = 'tenant' AND (has_departed OR state IN ('exporting', 'sealed'))
+        AND (replace(schema_template, '{tenant}', spelling)::name, replace(name_template, '{tenant}', spelling)::name) = (schema_name, sequence_name);
+END $$;
+
+-- An application can create a tenant's sequence on demand. That is a write of the session's tenant, and of the tenant in the sequence's name.
+CREATE OR REPLACE FUNCTION cellshift.guard_new_sequence(sequence_oid oid) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    tenant_key text;
+    current_state text;
+BEGIN
+    FOR tenant_key IN
+        SELECT cellshift.get_checked_tenant() WHERE cellshift.get_checked_tenant() IS NOT NULL
+        UNION SELECT cellshift.list_sequence_tenants(nspname, relname) FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = sequence_oid
+    LOOP
+        current_state := cellshift.lock_tenant(tenant_key);
+        IF current_state = 'importing' AND tenant_key IS DISTINCT FROM cellshift.get_checked_tenant() THEN
+            -- An operator can have to create it for a revert, whose cutover gives it the owner's position.
+            PERFORM setval(sequence_oid, cellshift.get_sequence_limit(sequence_oid::regclass::text));
+        ELSIF current_state NOT IN ('active', 'exporting') THEN
+            PERFORM cellshift.raise_refusal(tenant_key, current_state);
+        END IF;
+    END LOOP;
+END $$;
