@@ -12,4 +12,18 @@
 
 **Tests.** `test/bugs/histories/cached-sequence-values-make-ids-go-back.sh`, `TestCheckOrderFailsUntilCachedValuesAreDiscarded`.
 
-**A regression that remains.** The tester of the fix found that each retry of two opposite moves grants new shares, about 5% of an `integer` range in 40 s. The fix stays, because the old bug needed only one move. Discarding the caches before the grant was not tried. The expected failure is `histories/waiting-opposite-moves-consume-integer-range.sh`.
+## Waiting opposite moves used up `integer` ranges
+
+The tester of the fix found that each retry of two opposite moves granted new shares, about 5% of an `integer` range in 40 s. A preparation now discards the target's stale caches first,
+and grants no share for the order while that fails. The test is `histories/waiting-opposite-moves-consume-integer-range.sh`.
+
+## Overlapping users prevent the cutover (open)
+
+In `histories/overlapping-users-of-cached-sequence-prevent-cutover.sh`, a transaction commits only when the next one holds the sequence's lock, so no lock timeout is long enough.
+Only a session itself can discard its cache without that lock. These ways to do so in the trigger before an insert were rejected by reasoning, and none was built.
+
+| Way | Why not |
+|---|---|
+| `DISCARD SEQUENCES` | It also discards `currval` of every sequence, in the middle of a transaction. |
+| `nextval` until the cache is empty | It changes `currval`, so `INSERT ... VALUES (currval(...))` stores a wrong ID. |
+| `setval` without `is_called` | It races with other sessions' `nextval`, and can repeat their values. |

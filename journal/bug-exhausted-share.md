@@ -27,3 +27,10 @@
 | Opposite moves restarted each other without end. | Each grant replaces a function, which counted as a schema change. | The digest omits it, like the filter. | `TestGrantIsNoSchemaChange` |
 | Inserts still failed after 60 s. | Overlapping transactions starved a lock request of 20 ms. | An exceeded share waits 10 s, and before it takes the share lock. | `documented/steady-traffic-prevents-share-grant.sh` |
 | A migration of two sequences failed with `40P01`. | The look at the reserves held one sequence's lock and waited for the next. | It gives up after 20 ms. | `migrations/reserve-poll-deadlocks-migration.sh` |
+
+## What `nextval` leaves open
+
+A trigger before the insert helps neither of these, since the application calls `nextval` itself. This is reasoning, and no further fix was built.
+
+- `documented/key-sequence-passes-its-share.sh`: only `MAXVALUE` can stop `nextval`. Each renewal would need the sequence's lock, so one open transaction would stop all tenants at the share's end although the controllers run.
+- `operator/restored-cell-repeats-ids-without-controller.sh`: the restored files equal those of a crash at the time of the copy, after which `nextval` must succeed. No code of Cellshift runs between the server's start and that call.

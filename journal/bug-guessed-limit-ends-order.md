@@ -13,3 +13,4 @@
 **Test.** `test/bugs/histories/unrelated-integer-column-makes-bigint-ids-go-back.sh`.
 
 The tester of the fix reproduced that cost: `test/bugs/histories/moves-overflow-integer-copy-of-bigint-id.sh`, an expected failure. The fix stays, since the old bug gave wrong answers silently, and this one gives an error.
+Smaller shares would only delay it, since each move to a lower share leaves the target's reserve unused, and they would make bursts of inserts fail on every `bigint` table for which the guess is wrong.

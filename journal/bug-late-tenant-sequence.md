@@ -8,8 +8,16 @@
 
 **Fix.** In a session that names its tenant, the statement takes that tenant's write lock, and is refused after the seal. Locking every exporting tenant, as other DDL does, would let a neighbour's sign-up delay a cutover.
 
-**Cost and limits.** A cutover waits for such a transaction. A session without a tenant is not covered.
+**Cost and limits.** A cutover waits for such a transaction.
 
 **Test.** `histories/late-tenant-sequence-stays-behind.sh` and `TestTenantCreatesNoSequenceAfterTheSeal`.
 
-The tester of the fix found that a direct client gets this refusal as `P0004`, because the event trigger's own handler counts as the application's. The expected failure is `clients/late-create-sequence-returns-assert-failure.sh`.
+## A session without a tenant
+
+The fence now stores the tenancy file's entries under `sequences`, and takes the tenant from the new sequence's name too. While the old copy receives reverse replication, the sequence is created exhausted
+instead of refused, because a revert's printed remedy can ask the operator to create it there. A sealed or purged cell refuses it like any write of the tenant.
+The test is `histories/late-sequence-of-session-without-tenant-stays-behind.sh`.
+
+## The refusal was `P0004`
+
+The tester of the first fix found this. The exception handler of the event trigger in `cellshift_admin` counted as the application's, and is now left out. The test is `clients/late-create-sequence-returns-assert-failure.sh`.

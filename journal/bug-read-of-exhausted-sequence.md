@@ -10,3 +10,6 @@ Counting such a read as a write was rejected, because every `pg_dump` would then
 **Not fixed.** `SELECT *` from a sequence, and a view of one, show none of those names.
 
 **Test.** `histories/routed-read-returns-exhausted-sequence-position`.
+
+**Considered, not built.** A seal that lowers `MAXVALUE` to the position would keep `last_value` right for every reader. But an abort would then need the sequence's lock and ownership to undo it, also when a router voids the attempt.
+Either way the error of a late `nextval` is PostgreSQL's own `2200H`, raised before any trigger knows the tenant (`documented/direct-nextval-after-flip-is-not-retryable.sh`).

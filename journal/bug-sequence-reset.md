@@ -1,14 +1,30 @@
 # After `setval` to `max(id)`, a cell issued another cell's IDs
 
 **Found by** the tester of clients. Django's `loaddata` and `sqlsequencereset` set a sequence to the table's highest ID, which after a move lies in the source's share. An insert before the next periodic check got a neighbour's ID, and the revert failed with a collision.
+The fixer found two more cases by reading. On the old cell, `max(id)` is in the new owner's share during reverse replication. After the purge it is in the cell's own share but below the departed tenant's IDs, which no check noticed.
 
-**Cause.** The fence refused only the 2^32 positions after the share.
+**Cause.** The fence looked at a sequence only after the row had its ID, and refused only the 2^32 positions after the share.
 
-**Attempt, undone.** It refuses every position outside the share, and the controllers' frequent check of the reserves notices them all. A transaction's own `TRUNCATE ... RESTART IDENTITY` is exempt, as its `ALTER SEQUENCE ... RESTART` was.
+**Attempt, undone.** Refusing every position outside the share made a transaction that resets and then inserts fail each time. The next grant also needed the sequence's lock, so one open transaction stopped the table's inserts for all tenants.
 
-**Rejected by reasoning.** Refusing only the other cells' shares would miss a moved tenant's IDs from before `cell add`.
+**Fix.** The statement trigger `cellshift_sequences` runs before an insert's defaults, and advances a sequence that is before its share. The old position is lost, so it takes the share's last fifth:
+a share is replaced when a quarter is left, so no move has taken a value from there. That also makes the controllers grant the next share. A purge records the positions, below which the share counts as left.
+Positions past the share are now refused up to the end of the last share of any cell, also after the transaction's own `RESTART`.
 
-**Why it was undone.** A transaction that called such a `setval` and then inserted failed each time. The tester of the fix also showed that the new grant needs the sequence's lock,
-so one open transaction stopped the table's inserts for all tenants, without any move. That is worse than a duplicate across cells, which loses nothing and which a move reports.
+| Rejected by reasoning | Why |
+|---|---|
+| Refusing the row and repairing the position in the row trigger | The transaction that resets and inserts still fails each time, and a concurrent statement's triggers see the repaired position. |
+| Setting a sequence back from above its share | An interrupted grant or an overrun looks the same, and the last fifth is then used. |
+| `setval` with `is_called` | It changes the session's `currval`. |
 
-**Tests,** under test/bugs/clients: `sequence-reset-beside-open-transaction-stops-inserts.sh`, and the expected failure `sequence-reset-issues-other-cells-ids.sh`.
+**A fault of the first draft.** The skipped four fifths counted as consumption, so each reset made the next share 1.6 times as large. The controllers now subtract the gap below the last fifth that the rows show (`TestSequenceResetsDoNotEnlargeShares`).
+
+**The same mistake elsewhere.** `pg_sequence_last_value` is NULL without `is_called`. The check of the order read that as the lowest position, so `setval(..., max(id) + 1, false)` on an idle target prevented a cutover.
+
+**Cost.** About 2 µs of CPU time for each `INSERT` statement into a table with a sequence: 11.8 to 12.5 µs, against 9.0 to 10.6 µs with the trigger disabled, in three alternating runs of 100,000 statements in one transaction, on PostgreSQL 18 and an overloaded machine.
+The upgrade locks each table with a sequence briefly. A reset still uses up a share.
+
+**Not fixed.** `nextval` has no hook. A value is unchecked if the application draws it itself between the reset and the next insert or periodic check, or if its insert was already running at the reset.
+
+**Tests.** Under test/bugs/clients: `sequence-reset-*.sh`, `insert-after-own-sequence-restart-gets-other-cells-id.sh`, and the expected failure `nextval-after-sequence-reset-returns-other-cells-id.sh`.
+`TestInsertAfterSequenceResetGetsUnusedIDOfShare`, `TestInsertInDistantShareOfOtherCellIsRefused`, `TestCheckOrderReadsPositionThatIsNotCalled`.

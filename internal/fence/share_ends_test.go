@@ -186,3 +186,14 @@ func TestInsertAfterInterruptedGrantIsAdmitted(t *testing.T) {
 	require.Equal(t, "1", f.queryText(f.admin, "SELECT count(*) FROM cellshift.sequence_share WHERE pg_sequence_last_value(sequence_name::regclass) > last_value"))
 	f.execute(f.app, ticketInsert)
 }
+
+func TestSequenceResetsDoNotEnlargeShares(t *testing.T) {
+	t.Parallel()
+	f := newShareFixture(t, ticketTable)
+	initialSize := f.queryText(f.admin, "SELECT last_value - first_value FROM cellshift.sequence_share")
+	for range 4 {
+		f.execute(f.app, "TRUNCATE ticket RESTART IDENTITY;"+ticketInsert)
+		require.NoError(t, f.assignShares("cell-1"))
+		require.Equal(t, "0", f.queryText(f.admin, "SELECT count(*) FROM cellshift.sequence_share WHERE last_value - first_value > "+initialSize))
+	}
+}

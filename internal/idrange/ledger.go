@@ -296,7 +296,7 @@ func (e *ledgerEntry) grantShare(state *sequence, lowerBound ordinal, request ui
 	}
 	granted := share{e.High + 1, e.High + size, e.Base}
 	e.GrantRequest, e.GrantFirst = request, granted.first
-	if state.share.last == e.High && e.isShareValid(state, lowerBound) {
+	if state.share.last == e.High && state.skippedCount == 0 && e.isShareValid(state, lowerBound) {
 		granted.first = state.share.first
 		e.GrantRequest, e.GrantFirst = 0, 0
 	}
@@ -308,7 +308,7 @@ func (e *ledgerEntry) grantShare(state *sequence, lowerBound ordinal, request ui
 func (e *ledgerEntry) getShareSize(state *sequence) ordinal {
 	consumed := getDistance(state.start, state.position)
 	if state.share.contains(state.position) {
-		consumed = state.position - state.share.first
+		consumed = state.position - state.share.first - state.skippedCount
 	}
 	doubled := 2 * min(consumed, maxWideShareSize/2)
 	remaining := e.getRemaining(state)

@@ -54,6 +54,11 @@ func (s share) contains(position ordinal) bool {
 	return s.first <= position && position <= s.last
 }
 
+// getResetPosition returns the start of the share's last fifth, to which the fence's list_reset_sequences advances a sequence.
+func (s share) getResetPosition() ordinal {
+	return s.last - (s.last-s.first)/5
+}
+
 // sequence is the state of one sequence on one cell.
 type sequence struct {
 	sequenceKey
@@ -81,6 +86,8 @@ type sequence struct {
 	isShareCurrent bool
 	// isShareOccupied is true if a row has an ID in the unissued part of the share.
 	isShareOccupied bool
+	// skippedCount is the distance that the fence has advanced the sequence inside the share after a reset, as far as the rows show.
+	skippedCount ordinal
 }
 
 type probe struct {

@@ -74,7 +74,10 @@ func (s *survey) readCell(ctx context.Context, schema *tenancy.Schema, hasShareT
 	if err := s.readPositions(ctx, hasShareTable); err != nil {
 		return err
 	}
-	return s.probeColumns(ctx)
+	if err := s.probeColumns(ctx); err != nil {
+		return err
+	}
+	return s.probeResets(ctx)
 }
 
 func (s *survey) installObjects(ctx context.Context) error {
@@ -188,6 +191,30 @@ func (s *survey) probeColumns(ctx context.Context) error {
 		}
 	}
 	return s.conn.SendBatch(ctx, batch).Close()
+}
+
+// probeResets sets skippedCount for each column's sequence that is past its reset position, if no row has an ID between the start of the reserve and that position.
+func (s *survey) probeResets(ctx context.Context) error {
+	for _, state := range s.sequences {
+		resetPosition := state.share.getResetPosition()
+		if len(state.columns) == 0 || !state.share.contains(state.position) || state.position < resetPosition {
+			continue
+		}
+		highestID := state.share.first
+		for _, column := range state.probes {
+			var lowest, highest int64
+			if err := s.conn.QueryRow(ctx, pg.FormatSQL(`SELECT COALESCE(min(@column@)::int8, $1::int8), COALESCE(max(@column@)::int8, $1::int8) FROM @table@
+				WHERE @column@ BETWEEN least($1::int8, $2::int8) AND greatest($1::int8, $2::int8)`, pg.Operands{"table": column.relation, "column": column.column}),
+				state.toValue(state.share.first), state.toValue(resetPosition-1)).Scan(&lowest, &highest); err != nil {
+				return err
+			}
+			highestID = max(highestID, state.toOrdinal(lowest), state.toOrdinal(highest))
+		}
+		if state.share.last-highestID >= (state.share.last-state.share.first)/reserveDivisor {
+			state.skippedCount = resetPosition - highestID
+		}
+	}
+	return nil
 }
 
 // getOutlierBound returns the highest ID that the shares must stay above. A sentinel row near
