@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
 
 // A resident's open transaction holds the lock of a foreign key check on a copied row. A refresh that deletes
@@ -52,14 +54,15 @@ func TestRefreshOfACopiedRowKeepsResidentsForeignKeysValid(t *testing.T) {
 func TestRefreshOfCopiedRowsNeverFailsAResidentsForeignKeyCheck(t *testing.T) {
 	t.Parallel()
 	app := sharedApplication
-	// The trigger stops the mover between a DELETE and its INSERT, while the test holds the advisory lock.
-	app.schema += `; ALTER TABLE users ADD rank int UNIQUE DEFERRABLE, ADD number int GENERATED ALWAYS AS IDENTITY;
-		CREATE FUNCTION wait_for_test() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(7); RETURN NULL; END'`
+	app.schema += `; ALTER TABLE users ADD rank int UNIQUE DEFERRABLE, ADD number int GENERATED ALWAYS AS IDENTITY`
 	app.sourceRows += "; UPDATE users SET rank = id"
 	app.targetRows = ""
 	f := newFixture(t, app)
 	f.startReadyMove()
-	f.execSQL(target, `CREATE TRIGGER wait_for_test AFTER DELETE ON users FOR EACH ROW EXECUTE FUNCTION wait_for_test(); ALTER TABLE users ENABLE REPLICA TRIGGER wait_for_test`)
+	// The trigger stops the mover between a DELETE and its INSERT, while the test holds the advisory lock. A function of another schema would fail the transfer.
+	pgtest.Exec(t, f.GetAdminDSN(target), `
+		CREATE FUNCTION cellshift.wait_for_test() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(7); RETURN NULL; END';
+		CREATE TRIGGER wait_for_test AFTER DELETE ON users FOR EACH ROW EXECUTE FUNCTION cellshift.wait_for_test(); ALTER TABLE users ENABLE REPLICA TRIGGER wait_for_test`)
 	resident, blocker := f.openSession(target, "SELECT"), f.openSession(target, "SELECT pg_advisory_lock(7)")
 
 	t.Log("an exchange under a deferrable index deletes no row")

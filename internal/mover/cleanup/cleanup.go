@@ -22,7 +22,6 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/closure"
-	"github.com/cellshift/cellshift/internal/mover/preflight"
 	"github.com/cellshift/cellshift/internal/mover/throttle"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -243,8 +242,7 @@ func (purge Purge) runDelete(ctx context.Context, table *tenancy.Table, getDelet
 		if err != nil {
 			return err
 		}
-		// The deletion's lock has excluded a change of the triggers, and a failure rolls their effects back.
-		if err := preflight.CheckDeletionTriggers(ctx, conn, table); err != nil {
+		if err := (transfer.Side{Table: table}).CheckDeletionTriggers(ctx, conn); err != nil {
 			return err
 		}
 		if err := purge.checkMigrationWrites(ctx, conn); err != nil {

@@ -112,7 +112,10 @@ func (purge Purge) deleteSelections(ctx context.Context, selections []danglingSe
 		}
 		side := selection.side
 		err := transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
-			return conn.PgConn().Exec(ctx, side.GetDeleteSQL(selection.fromSQL, "count(*)")+";"+side.GetReferrerCheckSQL()).Close()
+			if err := conn.PgConn().Exec(ctx, side.GetDeleteSQL(selection.fromSQL, "count(*)")+";"+side.GetReferrerCheckSQL()).Close(); err != nil {
+				return err
+			}
+			return side.CheckDeletionTriggers(ctx, conn)
 		})
 		if err != nil {
 			return nil, fmt.Errorf("delete the rows of %s that violate a foreign key: %w", side.Name, err)

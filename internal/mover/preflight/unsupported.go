@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -26,13 +27,6 @@ const (
 		WHERE attrelid = ANY ($1::oid[]) AND attnum > 0 AND NOT attisdropped AND atttypid = ANY (ARRAY(SELECT oid FROM reference_type))`
 	foreignPartitionsSQL = `
 		SELECT pg_partition_root(ftrelid)::text, ftrelid::regclass::text FROM pg_foreign_table WHERE pg_partition_root(ftrelid) = ANY ($1::oid[])`
-	replicaTriggersSQL = `
-		SELECT tgrelid::regclass::text, quote_ident(tgname) FROM pg_trigger
-		WHERE tgenabled IN ('A', 'R') AND tgparentid = 0 AND NOT tgisinternal AND tgtype & 28 <> 0
-		  AND COALESCE(pg_partition_root(tgrelid), tgrelid) = ANY ($1::oid[])
-		  AND tgfoid NOT IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('cellshift'))`
-	replicaRulesSQL = `
-		SELECT ev_class::regclass::text, quote_ident(rulename) FROM pg_rewrite WHERE ev_enabled IN ('A', 'R') AND ev_class = ANY ($1::oid[])`
 	// The column conperiod exists from PostgreSQL 18.
 	temporalKeysSQL = `
 		SELECT conrelid::regclass::text, quote_ident(conname) FROM pg_constraint c
@@ -41,6 +35,8 @@ const (
 	rowSecuritySQL = `
 		SELECT oid::regclass::text, quote_ident(current_user) FROM pg_class WHERE relrowsecurity AND oid = ANY ($1::oid[]) AND row_security_active(oid)`
 )
+
+var replicaTriggersSQL, replicaRulesSQL = transfer.GetReplicaTriggersSQL("$1"), transfer.GetReplicaRulesSQL("$1")
 
 // unsupportedFeatures are refused, because a move would lose or change data.
 // description is formatted with the table, the object and the cell.
@@ -102,17 +98,6 @@ func findUnsupported(ctx context.Context, q pg.Querier, name domain.CellName, sc
 func HasReplicaTriggers(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) (hasTriggers bool, err error) {
 	err = querier.QueryRow(ctx, "SELECT EXISTS ("+replicaTriggersSQL+") OR EXISTS ("+replicaRulesSQL+")", listMovedOIDs(schema)).Scan(&hasTriggers)
 	return hasTriggers, err
-}
-
-// CheckDeletionTriggers fails if a trigger or a rule of the application fires for a mover's deletions from table.
-func CheckDeletionTriggers(ctx context.Context, querier pg.Querier, table *tenancy.Table) error {
-	var name string
-	err := querier.QueryRow(ctx, "SELECT coalesce(min(name), '') FROM ("+replicaTriggersSQL+" AND tgtype & 8 <> 0 UNION ALL "+replicaRulesSQL+" AND ev_type = '4') firing(relation, name)",
-		[]uint32{table.OID}).Scan(&name)
-	if err == nil && name != "" {
-		return fmt.Errorf("trigger or rule %s is enabled for replica sessions, so it would fire for rows that the tenant still has: run ALTER TABLE ... ENABLE TRIGGER or ENABLE RULE, which restores the default firing mode", name)
-	}
-	return err
 }
 
 func listMovedOIDs(schema *tenancy.Schema) []uint32 {

@@ -59,7 +59,10 @@ func (applier *Applier) evictRows(ctx context.Context, table *Table, keys []chan
 	}
 	side := table.Target
 	return applier.UseTarget(ctx, func(conn *pgx.Conn) error {
-		return conn.PgConn().Exec(ctx, side.GetDeleteSQL(side.getImportedKeysSQL(keys), "")+";"+side.getRemovedEdgesSQL()+side.GetReferrerCheckSQL()+markerSQL).Close()
+		if err := conn.PgConn().Exec(ctx, side.GetDeleteSQL(side.getImportedKeysSQL(keys), "")+";"+side.getRemovedEdgesSQL()+side.GetReferrerCheckSQL()+markerSQL).Close(); err != nil {
+			return err
+		}
+		return side.CheckDeletionTriggers(ctx, conn)
 	})
 }
 

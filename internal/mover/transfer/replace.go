@@ -17,6 +17,7 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -180,6 +181,10 @@ func (applier *Applier) useConnections(ctx context.Context, work func(source, ta
 func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, source, target *pgx.Conn) error {
 	references, assignments := &referenceChecks{claimed: newClaims()}, getAssignmentScript(transfer.items)
 	listing, insertedKeyChecks := references.claimed.getInsertedKeyScripts(transfer.items)
+	var triggerCheck checkScript
+	if !transfer.isTrial {
+		triggerCheck = getTriggerCheck(sliceutil.Map(transfer.items, func(item item) uint32 { return item.table.Target.OID }), false)
+	}
 	var transferID fence.TransferID
 	if transfer.reportCommit != nil {
 		listing.addStatement(fence.RegisterTransferSQL, func(row [][]byte) error {
@@ -189,7 +194,7 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 	}
 	sent, err := applier.copyRows(ctx, transfer, source, target, func(sent []copyOutput) checkScript {
 		references.addItems(transfer.items, sent)
-		return slices.Concat(assignments, references.takePending(), listing)
+		return slices.Concat(triggerCheck, assignments, references.takePending(), listing)
 	})
 	if err != nil {
 		return err

@@ -117,6 +117,9 @@ func DeleteUnreferencedRows(ctx context.Context, conn *pgx.Conn, table Side, pre
 	tag, err := conn.Exec(ctx, script+fmt.Sprintf(`WITH deleted AS (DELETE %s RETURNING %s AS key)
 		DELETE FROM cellshift.imported_shared_row i USING deleted WHERE %s AND i.key = deleted.key`,
 		table.getFromSQL(predicate), table.GetKeySQL(table.Key), table.getLedgerPredicate("i")))
+	if err == nil {
+		err = table.CheckDeletionTriggers(ctx, conn)
+	}
 	return tag.RowsAffected(), err
 }
 

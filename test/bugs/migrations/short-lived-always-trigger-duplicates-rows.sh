@@ -14,10 +14,12 @@ start_ready_move
 
 insert_project() { wait_until 60 run_on_router "INSERT INTO proj(id, org, path) VALUES ($1, 1, 'path-$1')" || exit; }
 duplicate_count_sql="SELECT count(*) - count(DISTINCT path) FROM audit WHERE org = 1"
+sequence_sql="SELECT last_value, is_called FROM audit_id_seq"
 if is_control; then insert_project 10; else
-  # The loop repeats only if a catalog check has cancelled the round before its commit.
-  for ((project_id = 10; ; project_id++)); do
+  # A catalog check can cancel a round before its commit, so the trigger must fire in three. No rollback undoes its nextval.
+  for ((project_id = 10, fired_count = 0; fired_count < 3; project_id++)); do
     ((project_id < 25)) || exit
+    sequence_state=$(run_sql "$CELL_2_DSN" "$sequence_sql") || exit
     arm_mover_suspension start/after-import
     # The transaction commits once the round waits for its lock.
     run_on_target "ALTER TABLE proj ENABLE ALWAYS TRIGGER record_audit; DO \$\$ BEGIN
@@ -31,6 +33,7 @@ if is_control; then insert_project 10; else
     run_sql "$CELL_2_DSN" "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE relation = 'proj'::regclass AND mode = 'RowExclusiveLock'" >/dev/null &&
       run_on_target "ALTER TABLE proj ENABLE TRIGGER record_audit" || exit
     duplicate_count=$(run_sql "$CELL_2_DSN" "$duplicate_count_sql") || exit
+    has_result "$CELL_2_DSN" "$sequence_sql" "$sequence_state" || ((++fired_count))
     resume_mover
     ((duplicate_count > 0)) && break
     wait_until 60 has_result "$CELL_2_DSN" "SELECT count(*) FROM proj WHERE id = $project_id" 1 || exit
