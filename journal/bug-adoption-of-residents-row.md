@@ -10,6 +10,6 @@
 
 **Cost.** Such a row is a collision. The copy finds it, and not preflight.
 
-**Open.** A row without a known creator, such as a seed, is still adopted and changed. Refusing it would stop every move between seeded cells. Restoring an image in the abort was not attempted: it must survive migrations, and unique values that residents have taken since.
+A row without a known creator, such as a seed, is still adopted, and [an abort restores it](bug-abort-keeps-changes-of-seed-row.md).
 
-**Test.** `test/bugs/sharing/abort-keeps-changes-of-adopted-row.sh`. `abort-keeps-changes-of-adopted-seed-row.sh` is an expected failure.
+**Test.** `test/bugs/sharing/abort-keeps-changes-of-adopted-row.sh`.

@@ -10,6 +10,6 @@
 
 **Rejected.** With the trigger in a table's fingerprint, the remedy would restore the old fingerprint, and so the old verification.
 
-**Cost.** Two more verifications. A trigger that is added and removed between two catalog checks, which are a second apart, is still missed.
+**Cost.** Two more verifications. A trigger that is added and removed between two catalog checks, which are a second apart, needed [a check in the transaction](bug-short-lived-always-trigger.md).
 
 **Test.** `test/bugs/migrations/always-trigger-added-in-mid-move-duplicates-rows.sh`.

@@ -125,6 +125,9 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 	if err := purge.reclaimSpace(ctx, remainderTables); err != nil {
 		return err
 	}
+	if err := purge.restoreAdoptedRows(ctx); err != nil {
+		return err
+	}
 	if err := purge.releaseDeletedRows(ctx); err != nil {
 		return err
 	}

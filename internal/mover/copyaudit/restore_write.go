@@ -101,21 +101,10 @@ func (candidate *candidate) getWriteSQL() (statement, refusal string) {
 
 // checkConstraints does the checks that the replica role skips, and locks the referenced rows.
 func (restoration *Restoration) checkConstraints(ctx context.Context, owner *pgx.Conn, current page) error {
-	side, violations := current.table.Source, map[string]string{}
-	for _, reference := range side.References {
-		if !reference.AllowsDangling {
-			violations["the owner lacks the row of the "+reference.String()] = fmt.Sprintf("%s AND NOT EXISTS (SELECT FROM %s p WHERE %s FOR KEY SHARE)",
-				reference.GetNamingPredicate(alias), reference.Parent.GetRelation(), reference.GetJoinCondition(alias, "p"))
-		}
-	}
-	indexes, err := side.ListEnforcedIndexes(ctx, owner)
+	side := current.table.Source
+	violations, err := side.ListViolationPredicates(ctx, owner)
 	if err != nil {
 		return err
-	}
-	for _, index := range indexes {
-		if index.Deferrable {
-			violations["another row conflicts with it on constraint "+index.Name] = side.GetDuplicatePredicate(index)
-		}
 	}
 	for refusal, predicate := range violations {
 		query := "SELECT " + side.GetKeySQL(side.Key) + " " + side.GetKeysSQL(current.listKeys()) + " AND " + predicate

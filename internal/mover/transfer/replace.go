@@ -205,7 +205,7 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 			epilogue += transfer.getEpilogue(index, Volume{sent[index].rowCount, sent[index].byteCount}) + ";"
 		}
 		if transfer.evicts || transfer.items[index].keys != nil {
-			epilogue += transfer.items[index].table.Target.getRemovedEdgesSQL()
+			epilogue += transfer.items[index].table.Target.getRemovedEdgesSQL() + transfer.items[index].table.Target.getDiscardUnchangedSQL()
 		}
 		if !transfer.isTrial && (transfer.evicts || transfer.items[index].mayRemoveReferencedValue(sent[index].rowCount)) {
 			epilogue += transfer.items[index].table.Target.GetReferrerCheckSQL()
@@ -248,16 +248,19 @@ func (applier *Applier) runTransferOn(ctx context.Context, transfer transfer, so
 }
 
 // GetDeleteSQL returns a statement that deletes the rows of a FROM clause, and records
-// the keys by which their children name them, and the values for GetReferrerCheckSQL and getRemovedEdgesSQL. It yields the result columns, if given.
+// the keys by which their children name them, the adopted rows, and the values for GetReferrerCheckSQL and getRemovedEdgesSQL. It yields the result columns, if given.
 func (side Side) GetDeleteSQL(fromSQL, resultSQL string) string {
 	parentColumns, saveSQL := side.getParentColumns(), side.getSaveDeletedValuesSQL()
-	if resultSQL == "" && saveSQL == "" {
+	if resultSQL == "" && saveSQL == "" && !side.canAdoptRows() {
 		return "DELETE " + fromSQL
 	}
 	var statement strings.Builder
 	fmt.Fprintf(&statement, "WITH deleted AS (DELETE %s RETURNING %s.*)", fromSQL, Alias)
 	for index, column := range parentColumns {
 		fmt.Fprintf(&statement, ", detached_%d AS (%s)", index, side.getDetachSQL(column.Name, "SELECT "+column.Quote()+"::text FROM deleted", fence.GetDeletedClaimValuesSQL))
+	}
+	if side.canAdoptRows() { // The adopting transaction replaces a row only with one that it stands for.
+		fmt.Fprintf(&statement, ", adopted AS (%s)", side.GetSaveAdoptedSQL("deleted", "NOT a.xmin = pg_current_xact_id()::xid"))
 	}
 	saveSQL = cmp.Or(saveSQL, "true")
 	if resultSQL == "" {

@@ -1,0 +1,85 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
+)
+
+// imageSQL is the text of the selected row.
+const imageSQL = "ROW(" + Alias + `.*)::text COLLATE "C"`
+
+// GetSaveAdoptedSQL returns a statement that adds to cellshift.adopted_row the adopted rows of relation whose assignment, called a, satisfies condition.
+func (side Side) GetSaveAdoptedSQL(relation, condition string) string {
+	return pg.FormatSQL(`INSERT INTO cellshift.adopted_row SELECT @tenant@, @oid@::oid, a.key, @image@, ARRAY[@values@], @layout@
+		FROM @relation@ @alias@ JOIN cellshift.row_assignment a ON a.relation = @name@ AND a.key = (@key@ COLLATE "C")
+		WHERE a.tenant = @tenant@ AND a.is_adopted AND @condition@ ON CONFLICT DO NOTHING`, pg.Operands{
+		"tenant": pg.QuoteLiteral(side.Tenant), "oid": fmt.Sprint(side.OID), "image": imageSQL, "layout": side.GetLayoutSQL(),
+		"values":   JoinColumns(side.Columns, func(column tenancy.Column) string { return qualifyColumn(column) + `::text COLLATE "C"` }),
+		"relation": relation, "alias": Alias, "name": side.GetAssignmentRelation(), "key": side.GetAssignmentKey(Alias), "condition": condition,
+	})
+}
+
+// getSavedRowsSQL returns the FROM and WHERE clauses for the table's records in cellshift.adopted_row.
+func (side Side) getSavedRowsSQL() string {
+	return fmt.Sprintf("FROM cellshift.adopted_row saved WHERE saved.tenant = %s AND saved.relation = %d::oid", pg.QuoteLiteral(side.Tenant), side.OID)
+}
+
+// getDiscardUnchangedSQL returns a statement, or "", that deletes the images of the adopted rows which the transaction has only replaced with equal ones.
+func (side Side) getDiscardUnchangedSQL() string {
+	if !side.canAdoptRows() {
+		return ""
+	}
+	return fmt.Sprintf("DELETE %s AND saved.xmin = pg_current_xact_id()::xid AND EXISTS (SELECT %s OFFSET 0);",
+		side.getSavedRowsSQL(), side.getFromSQL(side.GetAssignmentKeyMatch(Alias, "saved.key")+" AND "+imageSQL+" = saved.image"))
+}
+
+func (side Side) canAdoptRows() bool { return side.IsAssigned && side.KeyIsUnique }
+
+// ListSavedKeys returns the table's keys in cellshift.adopted_row.
+func (side Side) ListSavedKeys(ctx context.Context, pool *pg.Pool) ([]changelog.Key, error) {
+	return queryKeys(ctx, pool, "SELECT saved.key "+side.getSavedRowsSQL())
+}
+
+// RestoreAdoptedRow inserts the saved row with key, in conn's transaction, unless the table refuses it. A column that was
+// added since gets its default. It deletes the record if the row has been inserted. scope is the table's.
+func (side Side) RestoreAdoptedRow(ctx context.Context, conn *pgx.Conn, key changelog.Key, scope pg.ExpressionContext) (isRestored bool, err error) {
+	recordSQL := side.getSavedRowsSQL() + " AND saved.key = " + pg.QuoteArray(key.GetValues()) + "::text[]"
+	var columns, values string
+	// As in GetLayoutMatchSQL, numbers follow a rename, and names a restored dump.
+	err = conn.QueryRow(ctx, `SELECT coalesce(string_agg(quote_ident(attname), ', '), ''), coalesce(string_agg(quote_nullable(column_values[i]), ', '), '')
+		FROM (SELECT * `+recordSQL+`) saved, generate_subscripts(column_values, 1) i, pg_attribute WHERE attrelid = relation AND NOT attisdropped AND attgenerated = ''
+			AND CASE WHEN layout ->> 'table' = attrelid::text THEN layout -> 'numbers' ->> (i - 1) = attnum::text ELSE layout -> 'names' ->> (i - 1) = attname::text END`,
+		pgx.QueryExecModeExec).Scan(&columns, &values)
+	if err != nil || columns == "" {
+		return false, err
+	}
+	violations, err := side.ListViolationPredicates(ctx, conn)
+	if err != nil {
+		return false, err
+	}
+	scope = scope.WithoutSetting("lc_monetary") // The input of money must have the settings of the output.
+	tag, err := conn.Exec(ctx, pg.FormatSQL(`SAVEPOINT insertion; @enter@
+		INSERT INTO @table@ (@columns@) OVERRIDING SYSTEM VALUE VALUES (@values@); @leave@ SELECT @violating@`, pg.Operands{
+		"enter": scope.GetEnterSQL(), "leave": scope.GetLeaveSQL(), "table": side.Name.Quote(), "columns": columns, "values": values,
+		"violating": side.getFromSQL(side.GetAssignmentKeyMatch(Alias, pg.QuoteArray(key.GetValues())+"::text[]") +
+			" AND (" + strings.Join(append(slices.Collect(maps.Values(violations)), "false"), " OR ") + ")"),
+	}))
+	if IsDataError(err) || pg.HasCode(err, pgerrcode.UniqueViolation, pgerrcode.ExclusionViolation) || err == nil && tag.RowsAffected() > 0 {
+		_, err = conn.Exec(ctx, "ROLLBACK TO insertion")
+		return false, err
+	}
+	if err == nil {
+		_, err = conn.Exec(ctx, "DELETE "+recordSQL)
+	}
+	return err == nil, err
+}
