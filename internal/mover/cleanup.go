@@ -34,20 +34,30 @@ func (job *job) cleanUp(ctx context.Context, current *assignment) error {
 	if exportErr != nil && current.GetCleanup().GetRequiresOwner() {
 		return fmt.Errorf("the old copy is kept until cell %s confirms that it owns the tenant: %w", current.GetSource().GetName(), exportErr)
 	}
+	hasLostWrites := false
 	if current.GetCleanup().GetRequiresOwner() {
-		if err := job.checkOwnerHasCopy(ctx, current); err != nil {
+		if err := useBothCells(ctx, current, func(ctx context.Context, owner, oldCopy *pgx.Conn) (err error) {
+			hasLostWrites, err = job.checkOwnerHasCopy(ctx, current, owner, oldCopy)
+			return err
+		}); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(exportErr, job.endImport(ctx, current)); err != nil || !current.GetCleanup().GetEndExport() {
+	if err := errors.Join(exportErr, job.endImport(ctx, current, hasLostWrites)); err != nil || !current.GetCleanup().GetEndExport() {
 		return err
+	}
+	if !current.GetCleanup().GetDeleteRows() {
+		if err := useBothCells(ctx, current, func(ctx context.Context, owner, oldCopy *pgx.Conn) error {
+			return ledger.RecordCoverage(ctx, owner, oldCopy, job.lease.Tenant)
+		}); err != nil {
+			return err
+		}
 	}
 	// By now the replication job's reader has disconnected.
 	return job.endExport(ctx, domain.DSN(current.GetSource().GetDsn()), true)
 }
 
-// checkOwnerHasCopy fails if the old copy has writes that the owner lacks, or would lack after a failover.
-func (job *job) checkOwnerHasCopy(ctx context.Context, current *assignment) error {
+func useBothCells(ctx context.Context, current *assignment, work func(ctx context.Context, owner, oldCopy *pgx.Conn) error) error {
 	ctx, cancel := context.WithTimeout(ctx, cells.HealthTimeout)
 	defer cancel()
 	owner, err := pg.Connect(ctx, domain.DSN(current.GetSource().GetDsn()))
@@ -55,23 +65,29 @@ func (job *job) checkOwnerHasCopy(ctx context.Context, current *assignment) erro
 		return err
 	}
 	defer pg.Close(owner)
-	if err := checkOwnerStandbys(ctx, owner, current); err != nil {
-		return err
-	}
 	oldCopy, err := pg.Connect(ctx, domain.DSN(current.GetTarget().GetDsn()))
 	if err != nil {
 		return err
 	}
 	defer pg.Close(oldCopy)
+	return work(ctx, owner, oldCopy)
+}
+
+// checkOwnerHasCopy fails if the old copy has writes that the owner lacks, or would lack after a failover.
+// If the owner lacks some and no audit can run, as for the copy of an earlier move, it returns true instead.
+func (job *job) checkOwnerHasCopy(ctx context.Context, current *assignment, owner, oldCopy *pgx.Conn) (hasLostWrites bool, err error) {
+	if err := checkOwnerStandbys(ctx, owner, current); err != nil {
+		return false, err
+	}
 	ledgerID, err := ledger.FindLostLedger(ctx, owner, oldCopy, job.lease.Tenant)
 	if err != nil || ledgerID == "" {
-		return err
+		return false, err
 	}
 	response, err := job.mover.config.Authority.ReportLostLedger(ctx, &cellshiftv1.ReportLostLedgerRequest{Lease: job.jobLease, LedgerId: string(ledgerID)})
 	if err == nil && response.GetIsAuditRunning() {
-		return fmt.Errorf("cell %s has lost commits that the old copy has, so the copy audit starts again", current.GetSource().GetName())
+		return true, fmt.Errorf("cell %s has lost commits that the old copy has, so the copy audit starts again", current.GetSource().GetName())
 	}
-	return err
+	return true, err
 }
 
 // checkOwnerStandbys fails unless every standby in the owner's DSN has the tenant. A promotion of any other would leave the old copy as the only one.
@@ -111,7 +127,7 @@ func (job *job) endExport(ctx context.Context, dsn domain.DSN, releasesLog bool)
 	return changelog.DropIdleSlot(ctx, conn)
 }
 
-func (job *job) endImport(ctx context.Context, current *assignment) error {
+func (job *job) endImport(ctx context.Context, current *assignment, hasLostWrites bool) error {
 	release, err := job.waitForCapacity(ctx, current, current.GetTarget())
 	if err != nil {
 		return err
@@ -124,11 +140,11 @@ func (job *job) endImport(ctx context.Context, current *assignment) error {
 	defer target.Close()
 	defer target.ReleaseOrigins()
 	return pg.RunOnPrimary(ctx, target.DSN, target.Control, func(ctx context.Context, _ pg.Identity) error {
-		return job.takeOverAndRemoveCopy(ctx, target, current)
+		return job.takeOverAndRemoveCopy(ctx, target, current, hasLostWrites)
 	})
 }
 
-func (job *job) takeOverAndRemoveCopy(ctx context.Context, target *cells.Endpoint, current *assignment) error {
+func (job *job) takeOverAndRemoveCopy(ctx context.Context, target *cells.Endpoint, current *assignment, hasLostWrites bool) error {
 	status, err := fence.GetStatus(ctx, target.Control, job.lease.Tenant)
 	if err != nil {
 		return err
@@ -155,15 +171,20 @@ func (job *job) takeOverAndRemoveCopy(ctx context.Context, target *cells.Endpoin
 	})
 	group.Go(func() error {
 		defer cancel()
-		return job.removeCopy(ctx, target, current.GetCleanup().GetDeleteRows(), hasRetainedRows)
+		return job.removeCopy(ctx, target, current.GetCleanup().GetDeleteRows(), hasRetainedRows, hasLostWrites)
 	})
 	return group.Wait()
 }
 
-func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesRows, hasRetainedRows bool) error {
+func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesRows, hasRetainedRows, hasLostWrites bool) error {
 	deletion := cleanup.Purge{Lease: job.lease, Schema: target.Catalog.Schema, Pool: target.Writes, Throttle: job.startThrottle(target), RowsDeleted: &job.status.RowsDeleted}
 	deletion.JobID, deletion.CellName, deletion.WasServed = job.jobLease.GetJobId(), target.Name, hasRetainedRows
 	deletion.DSN, deletion.HasLockWaiter = target.DSN, target.HasTableLockWaiter
+	if hasRetainedRows {
+		if err := ledger.KeepMarker(ctx, target.Control, job.lease); err != nil {
+			return fmt.Errorf("keep the marker of the old copy: %w", err)
+		}
+	}
 	if err := deletion.ForgetChunks(ctx); err != nil {
 		return err
 	}
@@ -186,7 +207,7 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 		if err := target.CheckCatalog(ctx); err != nil { // The cleared changes can be in a new table.
 			return err
 		}
-		if err := job.preserveMigratedRows(ctx, target, deletion); err != nil {
+		if err := job.preserveUnauditedRows(ctx, target, deletion, hasLostWrites); err != nil {
 			return err
 		}
 		if err := deletion.DeleteRows(ctx); err != nil {

@@ -12,10 +12,11 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/verify"
 )
 
-// preserveMigratedRows precedes the deletion of a copy. If a migration has written it since its last audit, it stores the rows that differ from the owner's.
-func (job *job) preserveMigratedRows(ctx context.Context, target *cells.Endpoint, deletion cleanup.Purge) error {
+// preserveUnauditedRows precedes the deletion of a copy. It stores the rows that differ from the owner's if a
+// migration has written the copy since its last audit, or if hasLostWrites says that an owner has lost commits.
+func (job *job) preserveUnauditedRows(ctx context.Context, target *cells.Endpoint, deletion cleanup.Purge, hasLostWrites bool) error {
 	writes, err := fence.ListUnauditedMigrationWrites(ctx, target.Control, job.lease.Tenant)
-	if err != nil || len(writes) == 0 {
+	if err != nil || len(writes) == 0 && !hasLostWrites {
 		return err
 	}
 	if err := target.CheckCatalog(ctx); err != nil { // The writes can be in a new table.
@@ -24,7 +25,7 @@ func (job *job) preserveMigratedRows(ctx context.Context, target *cells.Endpoint
 	current := job.assignment.Load()
 	owner, err := job.openEndpoint(ctx, current.GetSource(), current.tenancyFile)
 	if err != nil {
-		return fmt.Errorf("a migration has written the copy, which is kept until it can be compared with the owner: %w", err)
+		return fmt.Errorf("a migration has written the copy, or an owner has lost commits, so the copy is kept until it can be compared with the owner: %w", err)
 	}
 	defer owner.Close()
 	err = copyaudit.DeletionAudit{

@@ -155,9 +155,20 @@ func (t Tenant) addInterruptedCopyAudit() {
 }
 
 func (t Tenant) addInterruptedCopyAuditOf(cell string) {
-	if t.getLatestCopyAudit() == nil && t.findCopyAudit(cell) == nil && slices.Contains(t.RetainedCells, cell) && !slices.Contains(t.PartialCells, cell) {
+	if t.getLatestCopyAudit() == nil && t.isUnauditedCopy(cell) {
 		t.addCopyAudit(cell)
 		t.findCopyAudit(cell).State = auditInterrupted
+	}
+}
+
+func (t Tenant) isUnauditedCopy(cell string) bool {
+	return t.findCopyAudit(cell) == nil && slices.Contains(t.RetainedCells, cell) && !slices.Contains(t.PartialCells, cell)
+}
+
+// RemoveObsoleteCopyAudit follows a restore of the authority. It forgets the audit of cell if a later move has written that copy, whose fence has epoch.
+func (t Tenant) RemoveObsoleteCopyAudit(cell string, epoch int64) {
+	if t.findCopyAudit(cell).GetEpoch() < epoch {
+		t.removeCopyAudit(cell)
 	}
 }
 
@@ -294,8 +305,12 @@ func (t Tenant) IsReverseJobDue(now time.Time) bool {
 
 // resumeCopyAuditOfTarget lets a move onto a copy that was never audited preserve the rows that it repairs.
 func (t Tenant) resumeCopyAuditOfTarget() {
-	t.addInterruptedCopyAuditOf(t.Job.GetTarget())
-	if audit := t.findCopyAudit(t.Job.GetTarget()); audit.GetState() == auditInterrupted && audit == t.getLatestCopyAudit() {
+	target := t.Job.GetTarget()
+	t.addInterruptedCopyAuditOf(target)
+	if t.isUnauditedCopy(target) { // Another copy has the latest audit, so this one gets an earlier epoch.
+		t.CopyAudits = append(t.CopyAudits, &cellshiftv1.CopyAudit{Cell: target, Epoch: t.Epoch - 1, State: auditInterrupted})
+	}
+	if audit := t.findCopyAudit(target); audit.GetState() == auditInterrupted && slices.Contains(t.RetainedCells, target) {
 		audit.HasLogGap = true
 		t.restartCopyAudit(audit)
 	}

@@ -180,6 +180,8 @@ func (t Tenant) finishCleanup() {
 		// The aborted move was running the audit of its target's old copy, which no job could repeat after a later move.
 		if audit := t.getLatestCopyAudit(); audit.GetState() == auditInterrupted && audit.GetCell() == job.GetTarget() {
 			t.restartCopyAudit(audit)
+		} else if t.findCopyAudit(job.GetTarget()).GetState() == auditInterrupted {
+			t.removeCopyAudit(job.GetTarget()) // A purge audits an earlier copy that has none.
 		}
 	case authorityv1.JobKind_JOB_KIND_PURGE:
 		t.RetainedCells, t.PartialCells = SetMembership(t.RetainedCells, job.GetTarget(), false), SetMembership(t.PartialCells, job.GetTarget(), false)

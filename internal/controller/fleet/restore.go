@@ -217,6 +217,9 @@ func (r *restoration) reconcileTenant(ctx context.Context, tenant authority.Tena
 	tenant.RetainedCells = slices.DeleteFunc(tenant.RetainedCells, func(name string) bool { return known.rows[name].State == "" })
 	// No lease survives, and a move that an operator may have aborted since the backup must not continue.
 	tenant.DropJob("the authority was restored from a backup: check the route, and start the move again if it is still needed")
+	for name, row := range known.rows {
+		tenant.RemoveObsoleteCopyAudit(name, int64(row.Epoch))
+	}
 	tenant.OutdateCopyAudits("the authority was restored from a backup")
 	return nil
 }

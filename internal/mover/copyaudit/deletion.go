@@ -16,11 +16,13 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// DeletionAudit compares a copy with the owner just before the copy is deleted. It needs neither replication nor
+// DeletionAudit compares a copy with the owner just before the copy is deleted or overwritten. It needs neither replication nor
 // equal schemas, and so cannot tell a row that the owner has since changed or deleted from one that it never had.
 type DeletionAudit struct {
-	// Applier needs only its Lease and its Target.
+	// Applier needs only its Lease and its Target. Its Catalog, if not nil, pairs the tables.
 	Applier *transfer.Applier
+	// Request is that of the Audit whose result counts the differences, or zero.
+	Request int64
 	// Pair has the owner as its source, and no snapshots.
 	Pair                    verify.Pair
 	OwnerSchema, CopySchema *tenancy.Schema
@@ -31,13 +33,13 @@ type DeletionAudit struct {
 
 // PreserveRows stores the rows that the owner lacks or has with other values, as explained differences.
 func (deletion DeletionAudit) PreserveRows(ctx context.Context) error {
-	audit := &Audit{Applier: deletion.Applier, precedesDeletion: true}
+	audit := &Audit{Applier: deletion.Applier, Request: deletion.Request, precedesDeletion: true}
 	for _, copied := range deletion.CopySchema.Tables {
 		if copied.Kind != tenancy.KindOwned {
 			continue
 		}
 		table, isComparable := deletion.pairTable(copied)
-		selections, err := deletion.ListSelections(ctx, table.Target)
+		selections, err := deletion.ListSelections(ctx, transfer.Side{Table: copied, Tenant: table.Target.Tenant})
 		if err != nil {
 			return err
 		}
@@ -58,6 +60,11 @@ func (deletion DeletionAudit) PreserveRows(ctx context.Context) error {
 
 // pairTable compares the columns that both cells have. isComparable is false if the owner lacks a table with the same key.
 func (deletion DeletionAudit) pairTable(copied *tenancy.Table) (table *transfer.Table, isComparable bool) {
+	if catalog := deletion.Applier.Catalog; catalog != nil {
+		if index := slices.IndexFunc(catalog.Owned, func(table *transfer.Table) bool { return table.Target.Table == copied }); index >= 0 {
+			return catalog.Owned[index], true
+		}
+	}
 	side, owned := transfer.Side{Table: copied, Tenant: deletion.Applier.Lease.Tenant}, deletion.OwnerSchema.GetTable(copied.Name)
 	table = &transfer.Table{Source: side, Target: side}
 	isSameColumn := func(left, right tenancy.Column) bool {

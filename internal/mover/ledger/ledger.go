@@ -18,7 +18,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -90,26 +89,6 @@ func Open(ctx context.Context, source, target *pgx.Conn, lease fence.Lease, inca
 		fmt.Sprintf("SELECT cellshift.reset_source_ledger(%s, %s, %s, 0)", tenant, id, pg.QuoteLiteral(incarnation)),
 		fmt.Sprintf("SELECT cellshift.reset_target_ledger(%s, %s)", tenant, id))
 	return opened, err
-}
-
-// FindLostLedger returns the ID of the target's ledger if the source has lost the marker that it records, and otherwise "".
-// The target can then hold rows that the source has committed and lost. Open forgets this.
-func FindLostLedger(ctx context.Context, source, target *pgx.Conn, tenant domain.TenantKey) (id ID, err error) {
-	var marker Marker
-	var hasMarker bool
-	err = target.QueryRow(ctx, `SELECT ledger_id, reader_id, marker_number FROM cellshift.target_ledger WHERE tenant = $1 AND reader_id IS NOT NULL`,
-		pgx.QueryExecModeExec, tenant).Scan(&id, &marker.ReaderID, &marker.Number)
-	if err == nil {
-		err = source.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cellshift.log_marker WHERE reader_id = $1 AND marker_number >= $2)`,
-			pgx.QueryExecModeExec, marker.ReaderID, marker.Number).Scan(&hasMarker)
-	}
-	switch {
-	case hasMarker || errors.Is(err, pgx.ErrNoRows):
-		return "", nil
-	case err != nil:
-		return "", fmt.Errorf("look up the target's marker on the source: %w", err)
-	}
-	return id, nil
 }
 
 func checkEntry(ctx context.Context, source *pgx.Conn, lease fence.Lease, entry, incarnation string) error {

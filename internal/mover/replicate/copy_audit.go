@@ -16,6 +16,7 @@ import (
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/mover/cleanup"
 	"github.com/cellshift/cellshift/internal/mover/copyaudit"
 	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
@@ -57,17 +58,31 @@ func (run *run) getAuditBaseline(owner, oldCopy *cells.Endpoint, ledgerID ledger
 }
 
 // protectOldCopy precedes openLedger. If the owner has lost commits that the old copy has, as after a restore or an
-// asynchronous failover, it fails until a new audit is assigned, which stores the lost rows before they are repaired.
+// asynchronous failover, it fails until a new audit is assigned. It then stores the rows that differ, since the
+// audit needs rounds, and those replace every row whose key or unique value the owner has written.
 func (run *run) protectOldCopy(ctx context.Context) error {
 	ledgerID, err := ledger.FindLostLedger(ctx, run.source.Control, run.target.Control, run.Lease.Tenant)
-	if err != nil || ledgerID == "" || string(ledgerID) == run.specification.GetCopyAudit().GetLostLedgerId() {
+	if err != nil || ledgerID == "" {
 		return err
 	}
-	response, err := run.Authority.ReportLostLedger(ctx, &cellshiftv1.ReportLostLedgerRequest{Lease: run.JobLease, LedgerId: string(ledgerID)})
-	if err == nil && response.GetIsAuditRunning() {
-		return fmt.Errorf("cell %s has lost commits that the old copy has, so the copy audit starts again", run.source.Name)
+	if string(ledgerID) != run.specification.GetCopyAudit().GetLostLedgerId() {
+		response, err := run.Authority.ReportLostLedger(ctx, &cellshiftv1.ReportLostLedgerRequest{Lease: run.JobLease, LedgerId: string(ledgerID)})
+		if err != nil {
+			return err
+		}
+		if response.GetIsAuditRunning() {
+			return fmt.Errorf("cell %s has lost commits that the old copy has, so the copy audit starts again", run.source.Name)
+		}
 	}
-	return err
+	comparison := copyaudit.DeletionAudit{
+		Applier: run.applier, Request: run.specification.GetCopyAudit().GetRequest(),
+		Pair:        verify.Pair{Source: verify.View{Pool: run.source.Reads}, Target: verify.View{Pool: run.target.Reads}},
+		OwnerSchema: run.source.Catalog.Schema, CopySchema: run.target.Catalog.Schema, Throttle: run.throttle,
+		ListSelections: cleanup.Purge{Pool: run.target.Reads}.ListSelections,
+	}
+	run.Status.SetWaitingFor("a comparison of the old copy, which has writes that an owner has lost")
+	defer run.Status.SetWaitingFor("")
+	return run.runWithKeepalive(ctx, func() error { return comparison.PreserveRows(ctx) })
 }
 
 // prepareCopyAudit sets run.copyAudit if the target is an old copy under audit. It precedes the loading of the chunks.

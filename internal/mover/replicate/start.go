@@ -77,6 +77,9 @@ func (run *run) startReplication(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := ledger.CopyCoverage(ctx, source.Control, target.Control, run.Lease); err != nil {
+		return err
+	}
 	ledgerID, err := run.openLedger(ctx)
 	if err != nil {
 		return err

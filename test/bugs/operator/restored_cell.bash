@@ -16,3 +16,5 @@ restore_cell_files() {
     until [ -e "$work_directory/stop" ]; do sleep 0.2; done; kill -QUIT $!; wait) &
   wait_until 30 has_result "$2" "SELECT 1" 1 || exit
 }
+# stop_restored_cell CELL ends the server of restore_cell_files, so that restart_processes can start it.
+stop_restored_cell() { local pid; pid=$(head -1 "$cluster_directory/$1/data/postmaster.pid") && kill -INT "$pid" && wait_until 60 is_process_gone "$pid" || exit; }

@@ -26,13 +26,6 @@ restore_rows() {
 }
 lose_update $((${CONTROL:-0} ? 2 : 1)) 111
 restore_rows >/dev/null 2>&1 && has_result "$(get_router_dsn 1)" "SELECT max(n) FROM proj" 111 || exit
-# Otherwise the restored slot repeats the key of that write, and a round replaces the row before the audit reads it.
-restoration_lsn=$(run_sql "$CELL_2_DSN" "SELECT pg_current_wal_lsn()") || exit
-has_slot_advanced() {
-  run_on_router "UPDATE org SET id = 1 WHERE id = 1" && run_sql "$CELL_2_DSN" CHECKPOINT &&
-    has_result "$CELL_2_DSN" "SELECT bool_and(restart_lsn > '$restoration_lsn') FROM pg_replication_slots" t
-}
-wait_until 90 has_slot_advanced || exit
 lose_update 1 222
 restore_rows 2>/dev/null | tail -6; echo "exit status of move restore: ${PIPESTATUS[0]}"
 expect_equal "preserved rows with n = 222" 1 "$(run_sql "$CELL_1_DSN" "SELECT count(*) FROM cellshift.copy_audit_difference stored WHERE stored::text LIKE '%,222,%'")"
