@@ -37,7 +37,7 @@ func TestAbortKeepsAdoptedRowsThatReferenceEachOther(t *testing.T) {
 	f.execSQL(source, "UPDATE users SET manager_id = 1 WHERE id = 11")
 	f.waitForRound()
 	f.runMoveCommand("abort")
-	f.requireRows(target, "SELECT id, manager_id FROM users", "(3,)", "(2,3)", "(10,2)", "(900,)")
+	f.requireRows(target, "SELECT id, manager_id FROM users", "(3,)", "(2,3)", "(10,2)", "(11,)", "(12,11)", "(900,)")
 	f.requireRows(target, assignmentRows)
 }
 
