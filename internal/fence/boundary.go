@@ -104,7 +104,8 @@ func ListBoundaryWrites(ctx context.Context, conn *pgx.Conn, tenant domain.Tenan
 	var isComplete bool
 	batch := &pgx.Batch{}
 	// The records need a snapshot that follows the lock.
-	batch.Queue("SELECT pg_try_advisory_xact_lock(cellshift.get_removal_lock($1))", tenant).QueryRow(func(row pgx.Row) error { return row.Scan(&isComplete) })
+	batch.Queue("SELECT CASE WHEN cellshift.get_state($1) = 'importing' THEN pg_try_advisory_xact_lock(cellshift.get_removal_lock($1)) ELSE true END", tenant).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&isComplete) })
 	batch.Queue(`SELECT id::text, cause, relation::oid, array_replace(key, NULL, '') FROM cellshift.boundary_write
 		WHERE tenant = $1 ORDER BY tenant, boundary_write.id LIMIT $2`, tenant, maxCount).Query(func(rows pgx.Rows) (err error) {
 		writes, err = pgx.CollectRows(rows, pgx.RowToStructByPos[BoundaryWrite])

@@ -76,7 +76,7 @@ func WaitForWriters(ctx context.Context, conn *pgx.Conn, lease Lease, schema *te
 func WaitForLinkWriters(ctx context.Context, conn *pgx.Conn, lease Lease, schema *tenancy.Schema, report func(description string)) error {
 	linkTables := listRelations(schema, func(table *tenancy.Table) bool {
 		return len(table.Children) > 0 || readsAssignments(table) || schema.ListRootLinks(table) != nil ||
-			len(tenancy.ListCrossingReferences(table.References)) > 0
+			len(tenancy.ListCrossingReferences(table.References)) > 0 || table.Kind == tenancy.KindReference && len(table.ReferencedBy) > 0
 	})
 	// The check of these depends on the tenant's state, which ExpectReverseImport does not change.
 	unenforcedTables := listRelations(schema, func(table *tenancy.Table) bool {

@@ -45,7 +45,8 @@ BEGIN
     PERFORM cellshift.record_boundary_write(cellshift.get_checked_tenant(), 'own_change', root, old_key),
         cellshift.record_boundary_write(cellshift.get_checked_tenant(), 'own_change', root, nullif(new_key, old_key));
     IF cellshift.has_import() AND nullif(old_key, new_key) IS NOT NULL THEN
-        PERFORM pg_advisory_xact_lock_shared(cellshift.get_removal_lock(tenant)) FROM cellshift.ownership WHERE state = 'importing';
+        -- The source of a move is the target of its revert.
+        PERFORM pg_advisory_xact_lock_shared(cellshift.get_removal_lock(tenant_key)) FROM unnest(cellshift.list_moving_tenants()) AS tenant_key;
     END IF;
     INSERT INTO cellshift.boundary_write (tenant, cause, relation, key)
     SELECT tenant_key, 'other_change', root, row_key

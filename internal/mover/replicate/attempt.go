@@ -167,7 +167,11 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 		Authority: run.Authority, JobLease: run.JobLease, Lease: run.Lease, TenancyDigest: run.target.TenancyDigest,
 		Source: run.source.Control, Target: run.target.Control, SourceName: run.source.Name, TargetName: run.target.Name, SourceStandbys: run.sourceStandbys,
 		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), Limits: run.schedule.limits, LockTimeout: lockTimeout,
-		FreezeDelay: run.schedule.getFreezeDelay(lockTimeout), Drain: loop.drainChanges, Progress: run.GetProgress(),
+		FreezeDelay: run.schedule.getFreezeDelay(lockTimeout), Progress: run.GetProgress(),
+	}
+	attempt.Drain = func(ctx context.Context, freeze cutover.Freeze) (cutover.FinalRound, error) {
+		defer run.addRemovalCheck(attempt)
+		return loop.drainChanges(ctx, freeze)
 	}
 	if len(run.definitions.views.refreshed) > 0 {
 		attempt.SealedSteps = append(attempt.SealedSteps, cutover.SealedStep{Name: "materialized-views", Run: run.checkViewVersions})

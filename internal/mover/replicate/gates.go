@@ -56,6 +56,7 @@ var cutoverGates = []gate{
 	(*run).checkPolymorphicTypes,
 	(*run).checkBoundaryWrites,
 	(*run).checkNullOwners,
+	(*run).checkOpenRemovals,
 	(*run).checkReferencedRows,
 }
 
