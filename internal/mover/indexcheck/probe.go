@@ -19,6 +19,8 @@ const (
 	plannerSettingsSQL = "SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL enable_indexscan = on; SET LOCAL enable_tidscan = on; SET LOCAL jit = off;"
 	lookupTimeoutSQL   = "SET LOCAL statement_timeout = '30s';"
 	variantCount       = 4
+	// frequentEntryCount bounds the entries that are read for one value of an index without a known dependency.
+	frequentEntryCount = 100
 )
 
 // clientParameter is a parameter that a cast or a built-in function reads implicitly, with values that change a dependent result.
@@ -36,6 +38,7 @@ var clientParameters = []clientParameter{
 	{"extra_float_digits", [...]string{"1", "0", "1", "0"}},
 	{"bytea_output", [...]string{"hex", "escape", "hex", "escape"}},
 	{"xmlbinary", [...]string{"base64", "hex", "base64", "hex"}},
+	{"quote_all_identifiers", [...]string{"off", "on", "off", "on"}},
 }
 
 var planFilterPattern = regexp.MustCompile(`"(Join )?Filter": .*`)
@@ -55,13 +58,16 @@ type variation struct{ changesRows, changesEntries bool }
 // findUnsafeDependency returns "" if the entries depend on no session's state, or if the index has those of the owner's settings.
 func (probe indexProbe) findUnsafeDependency(ctx context.Context) (string, error) {
 	found, err := probe.varyParameters(ctx, clientParameters...)
-	if err != nil || !found.changesEntries && probe.SourceDependency == "" {
+	if err != nil {
 		return "", err
+	}
+	if !found.changesEntries && probe.SourceDependency == "" {
+		return probe.findHiddenDependency(ctx)
 	}
 	// A lookup does not find the rows that the predicate selects only under a writer's settings.
 	hasDependentPredicate := probe.HasApplicationPredicate && (found.changesRows || probe.SourceDependency != "")
 	if probe.IsBtree && !hasDependentPredicate {
-		if hasEntries, err := probe.hasOwnerEntries(ctx); hasEntries || err != nil {
+		if hasEntries, err := probe.hasOwnerEntries(ctx, false); hasEntries || err != nil {
 			return "", err
 		}
 	}
@@ -71,6 +77,17 @@ func (probe indexProbe) findUnsafeDependency(ctx context.Context) (string, error
 		}
 	}
 	return cmp.Or(probe.SourceDependency, unnamedDependency), nil
+}
+
+// findHiddenDependency returns unnamedDependency if a B-tree certainly lacks a row's entry, as after a C function has read a parameter of its own.
+func (probe indexProbe) findHiddenDependency(ctx context.Context) (string, error) {
+	if !probe.IsBtree || !slices.ContainsFunc(probe.Expressions, func(expression string) bool { return !isPlainColumn(expression) }) {
+		return "", nil
+	}
+	if hasEntries, err := probe.hasOwnerEntries(ctx, true); hasEntries || err != nil {
+		return "", err
+	}
+	return unnamedDependency, nil
 }
 
 // varyParameters compares the entries under the owner's settings with those under each variant of parameters.
@@ -102,21 +119,22 @@ func isEvaluationError(err error) bool {
 }
 
 // hasOwnerEntries reports whether a scan of the index finds each row by the values that it has under the owner's settings.
-func (probe indexProbe) hasOwnerEntries(ctx context.Context) (bool, error) {
+// isPresumed is the result if the scan is impossible. If it is true, a row with a frequent value also counts as found.
+func (probe indexProbe) hasOwnerEntries(ctx context.Context, isPresumed bool) (bool, error) {
 	nullFlags := sliceutil.Map(probe.Expressions, func(expression string) string { return "pg_catalog.num_nulls(" + expression + ") = 1" })
 	patterns, err := probe.runScript(ctx, fmt.Sprintf("SELECT DISTINCT %s %s", strings.Join(nullFlags, ", "), probe.rowsSQL))
 	hasEntries := err == nil
 	for index := 0; hasEntries && index < len(patterns); index++ {
-		hasEntries, err = probe.lookUpRows(ctx, sliceutil.Map(patterns[index], func(flag string) bool { return flag == "t" }))
+		hasEntries, err = probe.lookUpRows(ctx, sliceutil.Map(patterns[index], func(flag string) bool { return flag == "t" }), isPresumed)
 	}
 	if isEvaluationError(err) || pg.HasCode(err, pgerrcode.QueryCanceled) && ctx.Err() == nil {
-		return false, nil
+		return isPresumed, nil
 	}
 	return hasEntries, err
 }
 
 // lookUpRows is hasOwnerEntries for the rows whose keys are NULL exactly where isNull is true. No index supports IS NOT DISTINCT FROM.
-func (probe indexProbe) lookUpRows(ctx context.Context, isNull []bool) (bool, error) {
+func (probe indexProbe) lookUpRows(ctx context.Context, isNull []bool, isPresumed bool) (bool, error) {
 	var columns, computedColumns, selections, matches []string
 	for index, expression := range probe.Expressions {
 		column := fmt.Sprintf("cellshift_%d_value", index)
@@ -130,16 +148,21 @@ func (probe indexProbe) lookUpRows(ctx context.Context, isNull []bool) (bool, er
 			computedColumns = append(computedColumns, column)
 		}
 	}
-	query := pg.FormatSQL(`WITH cellshift_row(location, @columns@) AS MATERIALIZED (SELECT ctid, @expressions@ @rows@ AND @selections@)
-		SELECT NOT EXISTS (SELECT location FROM cellshift_row EXCEPT (SELECT found.ctid FROM (SELECT DISTINCT @columns@ FROM cellshift_row) entry,
-			LATERAL (SELECT ctid FROM ONLY @table@ WHERE @predicate@ AND @matches@ OFFSET 0) found LIMIT NULLIF(@max_entry_count@, 0)));`, pg.Operands{
-		"max_entry_count": fmt.Sprint(probe.checker.maxEntryCount),
+	maxEntryCount, resultSQL := probe.checker.maxEntryCount, `SELECT NOT EXISTS (SELECT location FROM cellshift_row EXCEPT (SELECT found.ctid FROM (SELECT DISTINCT @columns@ FROM cellshift_row) entry,
+		LATERAL (SELECT ctid FROM ONLY @table@ WHERE @predicate@ AND @matches@ OFFSET 0) found LIMIT NULLIF(@max_entry_count@, 0)));`
+	if isPresumed {
+		maxEntryCount, resultSQL = frequentEntryCount, `SELECT NOT EXISTS (SELECT FROM (SELECT @columns@, pg_catalog.array_agg(location) AS cellshift_locations FROM cellshift_row GROUP BY @columns@) entry,
+			LATERAL (SELECT ARRAY(SELECT ctid FROM ONLY @table@ WHERE @predicate@ AND @matches@ LIMIT @max_entry_count@) OFFSET 0) found(locations)
+			WHERE pg_catalog.cardinality(locations) < @max_entry_count@ AND NOT pg_catalog.arraycontains(locations, cellshift_locations));`
+	}
+	query := pg.FormatSQL(`WITH cellshift_row(location, @columns@) AS MATERIALIZED (SELECT ctid, @expressions@ @rows@ AND @selections@) `+resultSQL, pg.Operands{
+		"max_entry_count": fmt.Sprint(maxEntryCount),
 		"expressions":     strings.Join(probe.Expressions, ", "), "rows": probe.rowsSQL, "columns": strings.Join(columns, ", "), "table": probe.Table,
 		"selections": strings.Join(selections, " AND "), "predicate": probe.Predicate, "matches": strings.Join(matches, " AND "),
 	})
 	plan, err := probe.runScript(ctx, "EXPLAIN (FORMAT JSON) "+query)
 	if err != nil || !probe.searchesEntries(plan[0][0], computedColumns) {
-		return false, err
+		return isPresumed && err == nil, err
 	}
 	rows, err := probe.runScript(ctx, lookupTimeoutSQL+query)
 	return err == nil && rows[0][0] == "t", err
