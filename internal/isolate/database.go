@@ -20,7 +20,7 @@ SELECT concat(
     (SELECT ' TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = dattablespace AND spcname <> 'pg_default'))
 FROM pg_database d WHERE datname = current_database()`
 
-// copyPropertiesSQL uses FROM CURRENT, which stores a value verbatim; a literal would turn a list into one element.
+// copyPropertiesSQL uses FROM CURRENT for the lists that a literal would turn into one element. Another parameter, such as role, must not be set in the session.
 const copyPropertiesSQL = `
 SELECT statement FROM (
     SELECT 1, format('REVOKE ALL ON DATABASE %I FROM PUBLIC', $1::text)
@@ -30,7 +30,8 @@ SELECT statement FROM (
                      CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
     FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND NOT starts_with(grantee::regrole::text, '` + cellrole.NamePrefix + `')
     UNION ALL
-    SELECT 3, format('SELECT pg_catalog.set_config(%1$L, %2$L, true); ALTER %3$s DATABASE %4$I SET %1$I FROM CURRENT',
+    SELECT 3, format(CASE WHEN option_name IN ('search_path', 'temp_tablespaces', 'local_preload_libraries', 'session_preload_libraries')
+                     THEN 'SELECT pg_catalog.set_config(%1$L, %2$L, true); ALTER %3$s DATABASE %4$I SET %1$I FROM CURRENT' ELSE 'ALTER %3$s DATABASE %4$I SET %1$I = %2$L' END,
                      option_name, option_value, CASE WHEN setrole <> 0 THEN format('ROLE %s IN', setrole::regrole) END, $1::text)
     FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, pg_options_to_table(setconfig) WHERE datname = current_database()
 ) AS property(step, statement) ORDER BY step`

@@ -158,7 +158,7 @@ func (d isolatedDatabase) buildDatabase(ctx context.Context, stagingName string)
 }
 
 func (d isolatedDatabase) copyRows(ctx context.Context, to domain.DSN) error {
-	if err := copyUnownedRows(ctx, d.templateRoleDSN, to); err != nil {
+	if err := copyUnownedRows(ctx, d.source, d.templateRoleDSN, to); err != nil {
 		return err
 	}
 	if err := copyBuiltInRows(ctx, d.source, to); err != nil {

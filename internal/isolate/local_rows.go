@@ -22,19 +22,25 @@ const rowDigestSQL = "sha256(convert_to(ROW(cellshift_row.*)::text, getdatabasee
 const storedRowsSQL = `SELECT format('ONLY %s AS cellshift_row', oid::regclass) FROM pg_class
 	WHERE relkind = 'r' AND (oid = to_regclass($1) OR oid IN (SELECT relid FROM pg_partition_tree(to_regclass($1))))`
 
+// childColumnsSQL and foreignKeyJoinSQL yield SQL for the foreign key called k, on the rows called child and parent.
+const (
+	childColumnsSQL   = `(SELECT string_agg('child.' || quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = k.conrelid AND attnum = ANY (k.conkey))`
+	foreignKeyJoinSQL = `(
+SELECT string_agg(format('parent.%I OPERATOR(%s.%s) child.%I%s', parent_column.attname, oprnamespace::regnamespace, oprname, child_column.attname,
+    ' COLLATE ' || nullif(parent_column.attcollation, 0)::regcollation), ' AND ')
+FROM unnest(k.conkey, k.confkey, k.conpfeqop) AS pair(child_number, parent_number, operator)
+JOIN pg_attribute child_column ON (child_column.attrelid, child_column.attnum) = (k.conrelid, child_number)
+JOIN pg_attribute parent_column ON (parent_column.attrelid, parent_column.attnum) = (k.confrelid, parent_number)
+JOIN pg_operator ON pg_operator.oid = pair.operator)`
+)
+
 // orphanDeletionsSQL returns, for each validated foreign key, the statement that deletes the rows that violate it.
 const orphanDeletionsSQL = `
-SELECT format('DELETE FROM %s%s AS child WHERE %s AND NOT EXISTS (SELECT FROM %s%s AS parent WHERE %s)',
-    CASE WHEN child.relkind = 'r' THEN 'ONLY ' END, conrelid::regclass, string_agg(format('num_nulls(child.%I) = 0', child_column.attname), ' AND '),
-    CASE WHEN parent.relkind = 'r' THEN 'ONLY ' END, confrelid::regclass,
-    string_agg(format('parent.%I OPERATOR(%s.%s) child.%I%s', parent_column.attname, oprnamespace::regnamespace, oprname, child_column.attname,
-        ' COLLATE ' || nullif(parent_column.attcollation, 0)::regcollation), ' AND '))
+SELECT format('DELETE FROM %s%s AS child WHERE num_nulls(%s) = 0 AND NOT EXISTS (SELECT FROM %s%s AS parent WHERE %s)',
+    CASE WHEN child.relkind = 'r' THEN 'ONLY ' END, conrelid::regclass, ` + childColumnsSQL + `,
+    CASE WHEN parent.relkind = 'r' THEN 'ONLY ' END, confrelid::regclass, ` + foreignKeyJoinSQL + `)
 FROM pg_constraint k JOIN pg_class child ON child.oid = conrelid JOIN pg_class parent ON parent.oid = confrelid
-CROSS JOIN unnest(conkey, confkey, conpfeqop) AS pair(child_number, parent_number, operator)
-JOIN pg_attribute child_column ON (child_column.attrelid, child_column.attnum) = (conrelid, child_number)
-JOIN pg_attribute parent_column ON (parent_column.attrelid, parent_column.attnum) = (confrelid, parent_number)
-JOIN pg_operator ON pg_operator.oid = pair.operator
-WHERE contype = 'f' AND convalidated AND conparentid = 0 GROUP BY k.oid, child.relkind, parent.relkind`
+WHERE contype = 'f' AND convalidated AND conparentid = 0`
 
 // deleteRowsOfOtherCell applies on_isolate. Nothing else tells a resident's pending job, which must not be duplicated, from a seed or a history with each cell's own times.
 func deleteRowsOfOtherCell(ctx context.Context, source Source, to domain.DSN) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -15,7 +16,8 @@ import (
 )
 
 // listUnownedTablesSQL returns the tables without a fence trigger, which are the reference, global and
-// local ones, with their columns and a filter that omits rows which reference a fenced table.
+// local ones, with their columns and a filter that omits rows which reference a fenced table,
+// except its built-in rows. $2 has the predicate of those for each table in $1.
 const listUnownedTablesSQL = `
 WITH fenced AS MATERIALIZED (
     SELECT DISTINCT COALESCE(pg_partition_root(t.tgrelid), t.tgrelid)::oid AS oid
@@ -24,8 +26,9 @@ WITH fenced AS MATERIALIZED (
 )
 SELECT format('%I.%I', n.nspname, c.relname),
        columns.names,
-       format('ONLY %I.%I WHERE ', n.nspname, c.relname) || COALESCE((SELECT string_agg((SELECT format('num_nulls(%s) > 0', string_agg(quote_ident(attname), ', '))
-                                    FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (k.conkey)), ' AND ')
+       format('ONLY %I.%I AS child WHERE ', n.nspname, c.relname) || COALESCE((SELECT string_agg(format('(num_nulls(%s) > 0%s)', ` + childColumnsSQL + `,
+                     format(' OR EXISTS (SELECT FROM %s AS parent WHERE %s AND (', k.confrelid::regclass, ` + foreignKeyJoinSQL + `)
+                         || ($2::text[])[array_position($1::oid[], k.confrelid)] || '))'), ' AND ')
                  FROM pg_constraint k WHERE k.conrelid = c.oid AND k.contype = 'f' AND k.confrelid IN (SELECT oid FROM fenced)), 'true')
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
      LATERAL (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum)
@@ -48,9 +51,13 @@ type rowSelection struct {
 }
 
 // copyUnownedRows copies the rows of reference, global and local tables, under one snapshot.
-func copyUnownedRows(ctx context.Context, from, to domain.DSN) error {
+func copyUnownedRows(ctx context.Context, source Source, from, to domain.DSN) error {
 	return useCopySessions(ctx, from, to, func(template, writer *pgx.Conn) error {
-		rows, _ := template.Query(ctx, listUnownedTablesSQL)
+		tableOIDs, predicates, err := listBuiltInPredicates(ctx, source, template)
+		if err != nil {
+			return err
+		}
+		rows, _ := template.Query(ctx, listUnownedTablesSQL, tableOIDs, predicates)
 		selections, err := pgx.CollectRows(rows, pgx.RowToStructByPos[rowSelection])
 		if err != nil {
 			return fmt.Errorf("list reference and local tables: %w", err)
@@ -63,6 +70,27 @@ func copyUnownedRows(ctx context.Context, from, to domain.DSN) error {
 		}
 		return nil
 	})
+}
+
+// listBuiltInPredicates returns the tables of template whose built-in rows an unowned table can reference, and the condition for such a row called parent.
+func listBuiltInPredicates(ctx context.Context, source Source, template *pgx.Conn) (tableOIDs []uint32, predicates []string, err error) {
+	isReferenced := func(table *tenancy.Table) bool {
+		return table.GetBuiltInPredicate("parent") != "" &&
+			slices.ContainsFunc(table.ReferencedBy, func(reference *tenancy.Reference) bool { return reference.Child.Kind != tenancy.KindOwned })
+	}
+	if !slices.ContainsFunc(source.Schema.Tables, isReferenced) {
+		return nil, nil, nil
+	}
+	schema, err := tenancy.LoadSchema(ctx, template, source.Config)
+	if err != nil {
+		return nil, nil, fmt.Errorf("load the target's schema: %w", err)
+	}
+	for _, table := range schema.Tables {
+		if isReferenced(table) {
+			tableOIDs, predicates = append(tableOIDs, table.OID), append(predicates, table.GetBuiltInPredicate("parent"))
+		}
+	}
+	return tableOIDs, predicates, nil
 }
 
 // deleteGlobalRows leaves the global tables to their first synchronization, which would take an outdated copy for a conflict.
