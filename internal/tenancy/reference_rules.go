@@ -134,9 +134,24 @@ func (table *Table) ListOwnIntegerKeyColumns() []Column {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(table.Key), func(column Column) bool {
-		return !column.IsInteger() || column.Generated || slices.Contains(table.OwnerColumns, column) ||
+		return !column.IsInteger() || column.Generated || table.isRuleColumn(column) ||
 			slices.ContainsFunc(table.References, func(reference *Reference) bool { return slices.Contains(reference.Columns, column) })
 	})
+}
+
+// isRuleColumn is true for OwnerColumns, except those by which only the rows of a cycle name each other.
+func (table *Table) isRuleColumn(column Column) bool {
+	for _, alternative := range table.alternatives {
+		if !table.IsAssigned && alternative.column == column {
+			return true
+		}
+		for _, condition := range alternative.conditions {
+			if condition.column == column {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // ListCrossingReferences returns the references through which a row can name an owned row of another tenant than its own.
