@@ -197,7 +197,7 @@ func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bo
 			return err
 		}
 	}
-	missingReference, err := run.applier.SettleReferences(ctx)
+	missingReference, err := run.settleReferences(ctx)
 	if err != nil {
 		return err
 	}

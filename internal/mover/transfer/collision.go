@@ -31,6 +31,12 @@ type collisionError struct {
 
 func (err *collisionError) Unwrap() error { return err.error }
 
+// IsCollision reports whether the target has a row of its own with a key or a unique value of a copied row.
+func IsCollision(err error) bool {
+	_, isCollision := errors.AsType[*collisionError](err)
+	return isCollision
+}
+
 // classifyCollision returns err, or a BlockedError or ErrClaimedKey if the colliding row is the copy of another tenant of the source.
 // The source's constraints exclude a collision of those two, so that row is outdated, and its own move will remove it.
 func (applier *Applier) classifyCollision(ctx context.Context, err error) error {

@@ -36,7 +36,9 @@ func (applier *Applier) CopyCreatedRows(ctx context.Context, table *Table, creat
 			return isPresent
 		})
 		if err == nil && len(present) > 0 {
-			err = applier.acceptPresentRows(ctx, table, target.Key, present)
+			if err = applier.acceptPresentRows(ctx, table, target.Key, present); IsCollision(err) && applier.createdRowCollisions.tryDefer() {
+				err = nil
+			}
 		}
 		if err == nil && len(missing) > 0 {
 			err = applier.insertCreatedRows(ctx, table, missing)
@@ -102,8 +104,8 @@ func (applier *Applier) requireEqualRows(ctx context.Context, table *Table, keyC
 	slices.Sort(expected)
 	for _, row := range stored {
 		if _, isEqual := slices.BinarySearch(expected, row); !isEqual && err == nil {
-			return fmt.Errorf("%w: collision: the target has another row with the key %v; start again with --on-collision isolate, or, if the tenant does not need its row, delete that key from cellshift.row_creator on the source",
-				ErrUnmovable, row.GetValues()[1:])
+			return &collisionError{tableName: table.GetName(), ownerSQL: "NULL", error: fmt.Errorf("%w: collision: the target has another row with the key %v; start again with --on-collision isolate, or, if the tenant does not need its row, delete that key from cellshift.row_creator on the source",
+				ErrUnmovable, row.GetValues()[1:])}
 		}
 	}
 	return err
