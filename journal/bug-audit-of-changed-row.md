@@ -12,6 +12,7 @@
 
 **Considered, and not built.**
 - The complete remedy: until the audit ends, the fence logs a hash of the old row with each key, and the first round of a key compares that with the old copy. It survives any restart, but changes the trigger, the log's and the spool's formats, and needs a hash that depends on neither a writer's settings nor a remap.
+- Storing each row that a round replaces before the audit ends, as [after a loss of commits](bug-round-replaces-lost-write.md). There a missing marker is evidence. Here there is none, so every move of a busy tenant would leave rows behind its purge, and the owner would still lack the value.
 - Verifying a small tenant again before the cutover would pass the script, but not cover a later write or a large tenant. `move verify` already does that on request.
 
 **Test.** `test/bugs/documented/audit-misses-lost-write-in-changed-row.sh`, an expected failure.

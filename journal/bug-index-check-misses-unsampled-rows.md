@@ -19,6 +19,8 @@
 
 **Cost.** Only for tables with such an index: five evaluations of each row before the cutover, again after a mover's restart, and four more round trips beside the final round.
 
-**What remains.** A dependency that neither a variant nor the source shows, such as a C function that reads its own parameter. Nothing can decide that for arbitrary code.
+**A parameter of a C function** showed in neither a variant nor the source (`index-entry-depends-on-parameter-of-c-function`, `index-entry-depends-on-parameter-of-extension`). `quote_all_identifiers` is now a variant. And every row of every such B-tree is looked up after all: the lookup reads at most 100 entries of a value, and only a shorter list without the row is a violation. That costs three more transactions for each batch, also beside the final round.
+
+**What remains.** Such a dependency in a predicate, in another kind of index, or with a value of 100 entries or more (`hash-index-entry-depends-on-parameter-of-extension`, an expected failure). SQL cannot read an index's entry for a given row, and refusing every function that calls an extension would refuse the usual trigram index on `unaccent`.
 
 **Test.** `index-entry-of-rare-row-uses-owner-settings.sh` and `index-entry-of-late-row-uses-owner-settings.sh` in `test/bugs/documented`; `TestIndexesThatDependOnSettings`.

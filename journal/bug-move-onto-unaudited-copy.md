@@ -6,8 +6,8 @@
 
 **Cause.** The authority learned of the copy from its cell, without an audit. A purge added one in that case, and a move did not.
 
-**Fix.** The admission of a move adds it too, so the repair preserves the rows that differ. A tenant has one audit at a time, so a move onto a second unaudited copy, while the latest copy's audit exists, still gets none.
+**Fix.** The admission of a move adds it too, so the repair preserves the rows that differ. At first it added none while another copy had the latest audit. An older copy now gets one with an earlier epoch, and its interrupted one is resumed. An abort removes that audit, so that the purge starts its own.
 
-**Test.** `test/bugs/operator/move-after-restore-overwrites-copy-with-failed-audit.sh`.
+**Test.** `test/bugs/operator/move-after-restore-overwrites-copy-with-failed-audit.sh`, and `move-onto-older-copy-after-restore-skips-audit.sh` beside it.
 
 **Cost.** Such a move audits the copy.

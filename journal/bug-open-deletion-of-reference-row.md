@@ -10,8 +10,20 @@
 
 **Rejected.** `FOR KEY SHARE` in each transfer: every round would wait for the transaction, and would lock the cell's most referenced rows.
 
-**Cost and limits.** Any such transaction delays the cutover until it ends. The check runs beside the final round, so it misses a deletion that begins between the two, of a row that only the final round references. Built-in and `local` rows take no such lock.
+**Cost and limits.** Any such transaction delays the cutover until it ends.
 
 **Test.** `documented/open-deletion-on-target-breaks-foreign-key.sh`.
 
-The tester of the fix found that a deletion which begins on the source before the cutover takes no lock, so a revert does not wait for it. No fix was tried. The expected failure is `documented/open-deletion-on-source-breaks-foreign-key-at-revert.sh`.
+## Three gaps of that fix
+
+Its tester found the first, and its fixer the others.
+
+| Deletion | Cause | Fix | Test in `documented` |
+|---|---|---|---|
+| On the source before a cutover, with its commit after the revert | Only importing tenants were locked. | All moving tenants are, and only the target's lock is tried. An import also waits for earlier writers of a referenced `reference` table. | `open-deletion-on-source-breaks-foreign-key-at-revert` |
+| Inside the pause, of a row that only the final round references | The check ran beside that round. | It runs again after the round's commit. A later deletion's own foreign key check sees the rows. | `deletion-inside-pause-breaks-foreign-key` |
+| Of a built-in or `local` row | No trigger takes the lock. | A gate and that last check lock the referenced rows `FOR KEY SHARE`, for 100 ms at most. | `open-deletion-of-local-row-breaks-foreign-key`, `open-deletion-of-built-in-row-breaks-foreign-key` |
+
+**Cost.** Two more round trips in the pause for a schema with a foreign key to a `reference` table, three with one to `local` or built-in rows, and four with both.
+
+**Rejected.** An assertion in the drain record would take no round trip. But a record does not say whether it is a deletion, so frequent updates of a `reference` table would abort every attempt.

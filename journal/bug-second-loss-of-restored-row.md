@@ -10,6 +10,6 @@
 
 **Cost.** Only the latest image of a key can be restored by command. Earlier ones are listed as `superseded`.
 
-**What remains.** The first script still failed on PostgreSQL 15. The restored slot repeats recent keys, and a round then replaces such a row before the audit reads it. That is the [gap for changed rows](bug-audit-of-changed-row.md), so the script now waits for the slot to advance.
+The first script still failed on PostgreSQL 15, because [a round replaced the row before the audit](bug-round-replaces-lost-write.md).
 
 **Test.** `test/bugs/operator/second-loss-of-restored-row-is-not-preserved.sh`.
