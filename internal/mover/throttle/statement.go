@@ -18,11 +18,12 @@ const (
 	maxPacedDuration = time.Minute
 )
 
-// pacingSQL does not sleep while a session waits for a table lock, since the application may be queuing behind a migration.
+// pacingSQL does not sleep while a session waits for this one, or for a table lock, since the application may be queuing behind a migration.
 const pacingSQL = `CASE WHEN hashtid(@alias@.ctid) % @row_count@ <> 0 THEN true ELSE (
 	SELECT count(pg_sleep(least(delay, @max_delay@))) >= 0 FROM (SELECT (@lead@ WHERE @alias@.ctid IS NOT NULL) - (@lead@) OFFSET 0) pacing(delay)
 	WHERE CASE WHEN delay > 0.02 AND clock_timestamp() < statement_timestamp() + make_interval(secs => @max_duration@)
-		THEN NOT EXISTS (SELECT FROM (SELECT pg_lock_status() AS entry OFFSET 0) locks WHERE delay > 0 AND (entry).locktype = 'relation' AND NOT (entry).granted) END) END`
+		THEN NOT EXISTS (SELECT FROM (SELECT pg_lock_status() AS entry OFFSET 0) locks WHERE CASE WHEN delay > 0 AND NOT (entry).granted
+			THEN (entry).locktype = 'relation' OR pg_backend_pid() = ANY (pg_blocking_pids((entry).pid)) END) END) END`
 
 // leadSQL is the time for the pages that the session has loaded of a table, its partitions and their TOAST tables, minus the clock.
 const leadSQL = `SELECT sum(pg_stat_get_xact_blocks_fetched(relation) - pg_stat_get_xact_blocks_hit(relation))::float8 / @rate@ - date_part('epoch', clock_timestamp())
