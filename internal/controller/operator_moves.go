@@ -317,8 +317,8 @@ func (s operatorService) CutoverMove(ctx context.Context, request *cellshiftv1.M
 }
 
 func (s operatorService) RevertMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
-	tenant, err := s.readMove(ctx, request.GetTenant())
-	if err := cmp.Or(err, s.fleet.CheckNotLost(ctx, tenant)); err != nil {
+	tenant, err := s.readTenant(ctx, request.GetTenant())
+	if err := cmp.Or(err, tenant.CheckMoveOrCopy(), s.fleet.CheckNotLost(ctx, tenant)); err != nil {
 		return nil, err
 	}
 	if err := s.fleet.RecoverPreviousOwner(ctx, tenant); err != nil {

@@ -46,6 +46,14 @@ func (t Tenant) CheckMove() error {
 	return NewError(ErrNotFound, "tenant %q has no move", t.Key)
 }
 
+// CheckMoveOrCopy is CheckMove, but also accepts an old copy, whose move a recovered authority can lack.
+func (t Tenant) CheckMoveOrCopy() error {
+	if t.GetMove() == nil && len(t.GetRetainedCells()) > 0 {
+		return t.CheckRoute()
+	}
+	return t.CheckMove()
+}
+
 // CheckMoveID fails unless moveID is empty or that of the latest move.
 func (t Tenant) CheckMoveID(moveID string) error {
 	if moveID != "" && moveID != t.GetMove().GetId() {
@@ -112,7 +120,7 @@ func (t Tenant) isRepeatedStart(requestID string) bool {
 
 // RevertMove starts a move to the previous owner, which cuts over as soon as it is ready.
 func (t Tenant) RevertMove(requestID string) error {
-	if err := t.CheckMove(); err != nil || t.isRepeatedStart(requestID) {
+	if err := t.CheckMoveOrCopy(); err != nil || t.isRepeatedStart(requestID) {
 		return err
 	}
 	if IsActive(t.Move) {

@@ -45,6 +45,9 @@ func (f *Fleet) openNewCell(ctx context.Context, name string, dsn domain.DSN, re
 	}
 	s, record := admin, &authorityv1.Cell{Dsn: string(dsn)}
 	if !cellrole.IsSuperuser(admin.Conn) {
+		if err := checkFenceOwner(ctx, s); err != nil {
+			return s, err
+		}
 		return s, register(s, record)
 	}
 	err = lockInstallation(ctx, admin, func() error {
@@ -78,6 +81,27 @@ func (f *Fleet) openNewCell(ctx context.Context, name string, dsn domain.DSN, re
 		pg.Close(admin.Conn)
 	}
 	return s, err
+}
+
+// checkFenceOwner fails if the database has a fence that the role of s cannot manage. Its DSN must then not replace a working one.
+func checkFenceOwner(ctx context.Context, s session) error {
+	var owner string
+	var needsCellRole bool
+	if err := s.QueryRow(ctx, `SELECT coalesce((SELECT relowner::regrole::text FROM pg_class
+		WHERE relnamespace = to_regnamespace('cellshift') AND relname = 'ownership' AND NOT pg_has_role(relowner, 'USAGE')), ''),
+		EXISTS (SELECT FROM pg_event_trigger JOIN pg_proc ON pg_proc.oid = evtfoid WHERE pronamespace = to_regnamespace('cellshift_admin'))`).Scan(&owner, &needsCellRole); err != nil {
+		return fmt.Errorf("read the owner of cellshift.ownership: %w", err)
+	}
+	// Those event triggers run as the cell's role, also after REASSIGN OWNED.
+	if needsCellRole && !cellrole.IsCellRole(s.Conn) {
+		return authority.NewError(authority.ErrInvalidState,
+			"cell %s was added with a superuser's DSN, and role %s is not a superuser: use a superuser's DSN, or run `cellshift cell remove` first", s.name, s.Config().User)
+	}
+	if owner != "" {
+		return authority.NewError(authority.ErrInvalidState,
+			"the fence of cell %s belongs to role %s, whose privileges role %s lacks: use the DSN of that role or of a superuser", s.name, owner, s.Config().User)
+	}
+	return nil
 }
 
 // findDatabaseRecord returns the record whose password a `cell add` of admin's database must keep, or nil.
