@@ -266,7 +266,7 @@ func (f *Fleet) reconcileTenant(ctx context.Context, s session, key domain.Tenan
 	}
 	failpoint.Reach("controller/before-correction")
 	defer failpoint.Reach("controller/after-correction")
-	return applyCorrection(ctx, s, step, row, tenant)
+	return f.applyCorrection(ctx, s, step, row, tenant)
 }
 
 // recordCorrection makes the change to the record that must precede the change to the cell.
@@ -295,16 +295,16 @@ func recordCorrection(step correction, name string, row fence.Status, tenant aut
 	}
 }
 
-func applyCorrection(ctx context.Context, s session, step correction, row fence.Status, tenant authority.Tenant) error {
+func (f *Fleet) applyCorrection(ctx context.Context, s session, step correction, row fence.Status, tenant authority.Tenant) error {
 	lease := getLease(tenant)
 	switch step {
 	case correctionConfirmTimeline:
 		return fence.ConfirmTimeline(ctx, s.Conn, lease.Tenant, lease.Epoch)
 	case correctionSeal:
-		return fence.ForceSeal(ctx, s.Conn, lease.Tenant, lease.Epoch, domain.CellName(tenant.GetCell()))
+		return f.sealDepartedTenant(ctx, s, row, lease.Epoch, domain.CellName(tenant.GetCell()))
 	case correctionSealOutdated:
 		// That is the epoch at which it left, so no later correction unseals it.
-		return fence.ForceSeal(ctx, s.Conn, lease.Tenant, row.Epoch+1, "")
+		return f.sealDepartedTenant(ctx, s, row, row.Epoch+1, "")
 	case correctionFenceDuplicate:
 		return fence.RevokeDuplicate(ctx, s.Conn, lease.Tenant, row.Epoch, domain.CellName(tenant.GetCell()))
 	case correctionAssignKey:
@@ -315,7 +315,7 @@ func applyCorrection(ctx context.Context, s session, step correction, row fence.
 		if isIncomplete, err := lacksCommittedSteps(ctx, s, tenant); err != nil {
 			return err
 		} else if isIncomplete {
-			return applyCorrection(ctx, s, correctionReportLoss, row, tenant)
+			return f.applyCorrection(ctx, s, correctionReportLoss, row, tenant)
 		}
 		isExporting := tenant.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE
 		return fence.ForceActivation(ctx, s.Conn, lease.Tenant, row.Epoch, domain.Attempt(tenant.GetCommittedAttempt()), isExporting)

@@ -1,0 +1,15 @@
+# A restored source accepted writes of a departed tenant's shared rows
+
+**Found by** the independent check of the operator's tools. A source was restored to a time before a move, and confirmed. It acknowledged a change of a shared row that had moved, which the owner never got.
+
+**Cause.** The restore removed the move's assignments, and the forced seal wrote only the tenant's state.
+
+**Fix.** Before that seal, the controller assigns the rows that the restored tenant references. No application can write an unconfirmed server that shows a departed tenant, so it needs none of a move's waits.
+It is one transaction. The mover's scan was not used: it commits before it checks for other tenants, and a seal after an interruption would give a neighbour's rows to the purge.
+
+**Cost.** The confirmation waits up to 5 s more for each departed tenant. A row that the tenant stopped referencing between the backup and the move counts as its own: the purge deletes it, and keeps it in `cellshift.copy_audit_difference`.
+
+**Not fixed.** If the search takes longer, fails on an older schema, or finds a neighbour's reference, the tenant is sealed without any shared row, and the controller logs that. An unlimited search would stop the whole cell for a large tenant, and the fence has no state for a row that is refused but never purged.
+The search also omits unreferenced rows that the tenant has created, a tenant that is exporting or unregistered in the backup, and a restore with memory.
+
+**Tests,** under test/bugs/operator: `restored-source-accepts-write-of-moved-shared-row.sh`, and the expected failure `restored-source-keeps-contended-shared-row-writable.sh`.
