@@ -33,15 +33,45 @@ func (c *controller) setCapacity(ctx context.Context, name string, capacityBytes
 	return err
 }
 
+// findCapacityCell returns the cell whose capacity applies to cell name. An isolated cell without its own shares that of a cell on its servers.
+func (c *controller) findCapacityCell(name string) string {
+	record := c.store.Cells.Get(name)
+	if record.GetCapacityBytes() > 0 || !record.GetIsolated() {
+		return name
+	}
+	isOwnHost := func(host string) bool { return slices.Contains(record.GetAddress().GetHosts(), host) }
+	var candidates []string
+	for other, entry := range c.store.Cells.List() {
+		if entry.Value.GetCapacityBytes() > 0 && !entry.Value.GetIsolated() && slices.ContainsFunc(entry.Value.GetAddress().GetHosts(), isOwnHost) {
+			candidates = append(candidates, other)
+		}
+	}
+	if len(candidates) == 0 {
+		return name
+	}
+	return slices.Min(candidates)
+}
+
+// getCapacity returns the capacity that applies to cell name, or 0, and the size of the databases and retained WAL that share it.
+func (c *controller) getCapacity(name string) (capacityBytes, usedBytes int64) {
+	capacityCell := c.findCapacityCell(name)
+	for other, status := range c.store.FleetStatus.Get().GetCells() {
+		if c.findCapacityCell(other) == capacityCell {
+			usedBytes += status.GetSizeBytes() + status.GetRetainedWalBytes()
+		}
+	}
+	return c.store.Cells.Get(capacityCell).GetCapacityBytes(), usedBytes
+}
+
 // addCapacityCheck compares what plan needs with the target's capacity. A target that has an old copy needs little more space, so there the result is a warning.
 func (c *controller) addCapacityCheck(plan *cellshiftv1.Plan, planned authority.Tenant, target string) {
 	if plan.GetTargetBytes() == 0 {
 		return
 	}
-	cell, view := c.describeCells()[target], c.scheduler.NewStatusView()
-	plan.TargetCapacityBytes, plan.TargetUsedBytes = cell.GetCapacityBytes(), cell.GetSizeBytes()+cell.GetRetainedWalBytes()
+	capacityCell, view := c.findCapacityCell(target), c.scheduler.NewStatusView()
+	plan.TargetCapacityBytes, plan.TargetUsedBytes = c.getCapacity(target)
 	for _, tenant := range c.fleet.ListTenantsWithJob() {
-		if job := tenant.GetJob(); job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() == target && tenant.Key != planned.Key {
+		if job := tenant.GetJob(); job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && c.findCapacityCell(job.GetTarget()) == capacityCell && tenant.Key != planned.Key {
 			// The other tenant has the same schema, and so about the same share of indexes.
 			progress := view.GetMove(tenant, false).GetProgress()
 			plan.TargetUsedBytes += int64(float64(max(0, progress.GetBytesEstimated()-progress.GetBytesCopied())) * float64(plan.GetTargetBytes()) / float64(max(1, plan.GetBytes())))
@@ -80,8 +110,8 @@ func (c *controller) guardCapacities(ctx context.Context) {
 	for authority.Sleep(ctx, capacityCheckInterval) {
 		for _, tenant := range c.fleet.ListTenantsWithJob() {
 			job := tenant.GetJob()
-			capacity, status := c.store.Cells.Get(job.GetTarget()).GetCapacityBytes(), c.store.FleetStatus.Get().GetCells()[job.GetTarget()]
-			usedBytes := status.GetSizeBytes() + status.GetRetainedWalBytes() + job.GetTargetPeakWalBytes()
+			capacity, usedBytes := c.getCapacity(job.GetTarget())
+			usedBytes += job.GetTargetPeakWalBytes()
 			if capacity == 0 || float64(usedBytes) <= stopCapacityFraction*float64(capacity) || !tenant.IsLoadingTarget() {
 				continue
 			}

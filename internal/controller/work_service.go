@@ -121,7 +121,7 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 		replication.IsRevert = tenant.IsReverting()
 		replication.SourcePrimaryHosts = s.store.FleetStatus.Get().GetCells()[record.GetSource()].GetPrimaryHosts()
 		replication.TargetPrimaryHosts = s.store.FleetStatus.Get().GetCells()[record.GetTarget()].GetPrimaryHosts()
-		replication.ChecksCapacity = s.store.Cells.Get(record.GetTarget()).GetCapacityBytes() > 0
+		replication.ChecksCapacity = s.store.Cells.Get(s.findCapacityCell(record.GetTarget())).GetCapacityBytes() > 0
 		// The admission has already resolved ISOLATE, so any collision that remains fails the move.
 		if policy := move.GetOptions().GetOnCollision(); policy == cellshiftv1.CollisionPolicy_COLLISION_POLICY_REMAP && !tenant.IsReverting() {
 			replication.OnCollision = policy

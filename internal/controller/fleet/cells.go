@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func (f *Fleet) useNewCell(ctx context.Context, request *cellshiftv1.AddCellRequ
 		}
 		checked.schema, err = tenancy.LoadSchema(ctx, s, config)
 		if err != nil {
-			return authority.NewError(authority.ErrInvalidState, "the tenancy file does not match the schema of cell %s: %w", name, err)
+			return cmp.Or(s.checkConnected(err), authority.NewError(authority.ErrInvalidState, "the tenancy file does not match the schema of cell %s: %w", name, err))
 		}
 		if err := f.checkNewReplica(ctx, s, config, checked.schema); err != nil {
 			return err

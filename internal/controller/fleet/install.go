@@ -90,7 +90,7 @@ func (f *Fleet) installFence(ctx context.Context, s session) (schema *tenancy.Sc
 		}
 		schema, err = tenancy.LoadSchema(ctx, s, config)
 		if err != nil {
-			return authority.NewError(authority.ErrInvalidState, "the tenancy file does not match the schema: %w", err)
+			return cmp.Or(s.checkConnected(err), authority.NewError(authority.ErrInvalidState, "the tenancy file does not match the schema: %w", err))
 		}
 		if err := checkInstalledRules(ctx, s, schema); err != nil {
 			return err
@@ -111,6 +111,14 @@ func (f *Fleet) installFence(ctx context.Context, s session) (schema *tenancy.Sc
 		return fence.SaveCellIdentity(ctx, s.Conn, fence.CellIdentity{Name: domain.CellName(s.name), ID: entry.Value.GetIdentity()})
 	})
 	return schema, err
+}
+
+// checkConnected returns ErrUnreachable if cause has ended the session. cause then says nothing about the cell's schema.
+func (s session) checkConnected(cause error) error {
+	if s.IsClosed() {
+		return fmt.Errorf("cell %s is %w: %w", s.name, ErrUnreachable, cause)
+	}
+	return nil
 }
 
 // getInstallation returns the latest installation, which has no schema if there is none.
