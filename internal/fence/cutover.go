@@ -12,6 +12,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // FreezeOptions bound the time for which a freeze delays writers. The first two must be at least 1 ms.
@@ -139,8 +140,21 @@ func ConfirmTimeline(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKe
 	return wrapError("confirm timeline", tenant, executeSQL(ctx, conn, formatCall("confirm_timeline", tenant, formatInteger(epoch))))
 }
 
+// exhaustDepartedSequencesSQL saves no position, since no attempt undoes a forced seal. A missing privilege must not fail that seal.
+const exhaustDepartedSequencesSQL = `
+	SELECT pg_catalog.setval(seqrelid, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END)
+	FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class ON pg_class.oid = seqrelid JOIN pg_catalog.pg_namespace ON pg_namespace.oid = relnamespace
+	WHERE pg_catalog.format('%I.%I', nspname, relname) = ANY (ARRAY(SELECT cellshift.list_sequence_names(@tenant@)))
+		AND (SELECT state = 'sealed' AND sealed_attempt IS NULL FROM cellshift.get_status(@tenant@))
+		AND pg_catalog.has_table_privilege(seqrelid, 'UPDATE') AND ` + tenancy.IsStandaloneSequenceSQL
+
 // ForceSeal seals a cell that has lost its seal in a failover or restore, given that the route
 // names owner at ownerEpoch. It returns ErrSuperseded if the cell owns the tenant at that epoch or a later one.
+// Unless owner is empty, it also exhausts the tenant's own sequences.
 func ForceSeal(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, ownerEpoch domain.Epoch, owner domain.CellName) error {
-	return wrapError("forced seal", tenant, executeSQL(ctx, conn, formatCall("force_seal", tenant, formatInteger(ownerEpoch), pg.QuoteLiteral(owner))))
+	sql := formatCall("force_seal", tenant, formatInteger(ownerEpoch), pg.QuoteLiteral(owner))
+	if owner != "" {
+		sql += ";" + pg.FormatSQL(exhaustDepartedSequencesSQL, pg.Operands{"tenant": pg.QuoteLiteral(tenant)})
+	}
+	return wrapError("forced seal", tenant, executeSQL(ctx, conn, sql))
 }

@@ -134,10 +134,10 @@ func saveSettings(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, n
 	values := fmt.Sprintf("(%s, %s, %s, %s, %s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(schema.RootKey.GetBaseType()),
 		pg.QuoteArray(schema.DefaultColumns), quoteOIDs(listUnfencedTables(schema)), pg.QuoteLiteral(string(missingRules)), pg.QuoteLiteral(string(sequenceRules)))
 	err := ExecuteDDL(ctx, conn, pg.FormatSQL(`UPDATE cellshift.installation SET @columns@ = @values@ WHERE @columns@ <> @values@;
-		SELECT cellshift.set_deadlock_timeout();
+		SELECT cellshift.set_deadlock_timeout(), cellshift.publish_sequence_pattern(@sequence_pattern@);
 		UPDATE cellshift.forced_table SET is_ambiguous = NOT is_ambiguous WHERE is_ambiguous <> cellshift.has_application_policy(relation);
 		DO 'BEGIN PERFORM cellshift.create_event_triggers(); EXCEPTION WHEN insufficient_privilege THEN NULL; END'`, pg.Operands{
-		"columns": columns, "values": values,
+		"columns": columns, "values": values, "sequence_pattern": pg.QuoteLiteral(schema.Sequences.FormatReadPattern()),
 	}))
 	if err != nil {
 		return fmt.Errorf("save fence settings: %w", err)

@@ -13,6 +13,9 @@ const ApplicationObjectsSQL = `WITH
 		policies AS (SELECT xmin, * FROM pg_policy),
 		defaults AS (SELECT xmin, * FROM pg_attrdef),
 		cached_sequences AS (SELECT xmin FROM pg_sequence WHERE seqcache > 1),
+		-- This has a row if the tenancy file declares a tenant's own sequence.
+		tenant_sequence_pattern AS (SELECT xmin, description FROM pg_description WHERE classoid = 'pg_class'::regclass AND objsubid = 0
+			AND objoid = (SELECT oid FROM pg_class WHERE relname = 'exhausted_sequence' AND relnamespace = to_regnamespace('cellshift'))),
 		-- This has a row if the cell has global tables, and a fence that can check their reads.
 		global_read_check AS (SELECT xmin FROM pg_proc WHERE proname = 'check_global_reads' AND pronamespace = to_regnamespace('cellshift')
 			AND EXISTS (SELECT FROM pg_proc WHERE proname > 'global_trigger_' AND proname < 'global_trigger_g' AND pronamespace = to_regnamespace('cellshift'))),
@@ -43,7 +46,7 @@ func FormatCodeDigestSQL(roleCondition string) string {
 			(SELECT concat(to_regnamespace('cellshift')::oid, ' ', md5(string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole))) FROM pg_db_role_setting
 			WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND ` + roleCondition + `), (` + TypeDigestSQL + `)
 		FROM (SELECT xmin FROM routines UNION ALL SELECT xmin FROM rules UNION ALL SELECT xmin FROM policies UNION ALL SELECT xmin FROM defaults
-			UNION ALL TABLE cached_sequences UNION ALL TABLE sequence_reads UNION ALL TABLE global_read_check UNION ALL SELECT xmin FROM implicit_calls) AS objects (version)`
+			UNION ALL TABLE cached_sequences UNION ALL SELECT xmin FROM tenant_sequence_pattern UNION ALL TABLE sequence_reads UNION ALL TABLE global_read_check UNION ALL SELECT xmin FROM implicit_calls) AS objects (version)`
 }
 
 // ReadCodeVersion returns a hash that changes with the result of FormatCodeDigestSQL for any role.

@@ -13,6 +13,10 @@ func findCallEffects(group *pool.Group, info *sqlscan.Statement, sql string, has
 	if !info.Kind.AccessesData() {
 		return effects
 	}
+	// FROM and TABLE imply FlagConditional, so a long INSERT ... VALUES is not searched.
+	if info.Flags.Has(sqlscan.FlagConditional) && group.Catalog.NamesTenantSequence(sql) {
+		effects.Flags |= sqlscan.FlagReadsSequencePosition
+	}
 	mayWrite := info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagWrites)
 	if byFunction := group.Catalog.GetCallEffects(); len(byFunction) > 0 {
 		for _, function := range sqlscan.ListCalledFunctions(sql, hasBackslashEscapes) {

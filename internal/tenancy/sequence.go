@@ -87,6 +87,7 @@ type SequenceRules struct {
 	exactKinds map[TableName]SequenceKind
 	patterns   []sequencePattern // in the order of the file
 	hasUUIDKey bool
+	hasTextKey bool
 }
 
 type sequencePattern struct {
@@ -96,7 +97,7 @@ type sequencePattern struct {
 
 func newSequenceRules(rules []sequenceRule, rootKey Column) SequenceRules {
 	class := rootKey.dataType.getClass()
-	result := SequenceRules{exactKinds: map[TableName]SequenceKind{}, hasUUIDKey: class == classUUID}
+	result := SequenceRules{exactKinds: map[TableName]SequenceKind{}, hasUUIDKey: class == classUUID, hasTextKey: class != classUUID && class != classInteger}
 	keyExpression := ".+"
 	if class == classInteger {
 		keyExpression = "(0|-?[1-9][0-9]*)"
@@ -166,6 +167,26 @@ func (rules SequenceRules) ListMatchers() []SequenceMatcher {
 		matchers = append(matchers, SequenceMatcher{pattern.kind, strings.ReplaceAll(pattern.expression.String(), "\x00", "\x01"), pattern.name.Schema, pattern.name.Name})
 	}
 	return matchers
+}
+
+// FormatReadPattern returns a regular expression for SQL that can read a tenant's own sequence as a relation. It is empty if there is no such entry.
+func (rules SequenceRules) FormatReadPattern() string {
+	var names []string
+	for _, pattern := range rules.patterns {
+		if pattern.kind == SequenceTenant {
+			_, name, _ := strings.Cut(strings.TrimSuffix(pattern.expression.String(), "$"), "\x00")
+			names = append(names, name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	// With a text key, a column's name can match too, so a comma does not count as the start of a relation.
+	start := `\b(from|join|table)\b`
+	if !rules.hasTextKey {
+		start = "(" + start + "|,)"
+	}
+	return `(?is)` + start + `\s*(("[^"]+"|[^\s.]+)\.)?"?(` + strings.Join(names, "|") + ")"
 }
 
 // ListStandaloneSequences returns the application's standalone sequences, in the order of their names.

@@ -34,19 +34,18 @@ BEGIN
     DELETE FROM cellshift.exhausted_sequence WHERE tenant = tenant_key;
 END $$;
 
--- The tenants that are leaving or have left this cell, and whose own sequence has this name. See ListTenantNames in package tenancy.
-CREATE OR REPLACE FUNCTION cellshift.list_sequence_tenants(schema_name name, sequence_name name) RETURNS SETOF text
-LANGUAGE plpgsql SET jit = off AS $$
+-- The qualified and quoted names that a tenant's own sequences can have. See ListTenantNames in package tenancy.
+CREATE OR REPLACE FUNCTION cellshift.list_sequence_names(tenant_key text) RETURNS SETOF text
+LANGUAGE plpgsql STABLE SET jit = off AS $$
 BEGIN
     RETURN QUERY
     WITH rule AS MATERIALIZED (
         SELECT entry.*, key_type FROM cellshift.installation,
-            ROWS FROM (jsonb_to_recordset(sequence_rules) AS (kind text, expression text, schema_template text, name_template text)) WITH ORDINALITY AS entry
-        WHERE concat(schema_name, chr(1), sequence_name) ~ expression)
-    SELECT DISTINCT tenant COLLATE "default" FROM rule, cellshift.ownership,
-        unnest(CASE key_type WHEN 'uuid' THEN ARRAY[tenant, replace(tenant, '-', '_'), replace(tenant, '-', '')] ELSE ARRAY[tenant] END) AS spelling
-    WHERE kind = 'tenant' AND (SELECT kind FROM rule ORDER BY ordinality LIMIT 1) = 'tenant' AND (has_departed OR state IN ('exporting', 'sealed'))
-        AND (replace(schema_template, '{tenant}', spelling)::name, replace(name_template, '{tenant}', spelling)::name) = (schema_name, sequence_name);
+            ROWS FROM (jsonb_to_recordset(sequence_rules) AS (kind text, expression text, schema_template text, name_template text)) WITH ORDINALITY AS entry)
+    SELECT DISTINCT format('%I.%I', schema_name, sequence_name) COLLATE "default" FROM rule,
+        unnest(CASE key_type WHEN 'uuid' THEN ARRAY[tenant_key, replace(tenant_key, '-', '_'), replace(tenant_key, '-', '')] ELSE ARRAY[tenant_key] END) AS spelling,
+        LATERAL (SELECT replace(schema_template, '{tenant}', spelling)::name, replace(name_template, '{tenant}', spelling)::name) AS expanded(schema_name, sequence_name)
+    WHERE kind = 'tenant' AND (SELECT kind FROM rule WHERE concat(schema_name, chr(1), sequence_name) ~ expression ORDER BY ordinality LIMIT 1) = 'tenant';
 END $$;
 
 -- An application can create a tenant's sequence on demand. That is a write of the session's tenant, and of the tenant in the sequence's name.
@@ -58,7 +57,10 @@ DECLARE
 BEGIN
     FOR tenant_key IN
         SELECT cellshift.get_checked_tenant() WHERE cellshift.get_checked_tenant() IS NOT NULL
-        UNION SELECT cellshift.list_sequence_tenants(nspname, relname) FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = sequence_oid
+        UNION SELECT tenant COLLATE "default" FROM cellshift.ownership
+        WHERE (SELECT sequence_rules @> '[{"kind": "tenant"}]' FROM cellshift.installation) AND (has_departed OR state IN ('exporting', 'sealed'))
+            AND (SELECT format('%I.%I', nspname, relname) FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = sequence_oid)
+                IN (SELECT cellshift.list_sequence_names(tenant))
     LOOP
         current_state := cellshift.lock_tenant(tenant_key);
         IF current_state = 'importing' AND tenant_key IS DISTINCT FROM cellshift.get_checked_tenant() THEN
@@ -68,4 +70,13 @@ BEGIN
             PERFORM cellshift.raise_refusal(tenant_key, current_state);
         END IF;
     END LOOP;
+END $$;
+
+-- Routers read the pattern from this comment, which needs no privilege, in a query that also runs on a cell without a fence.
+CREATE OR REPLACE FUNCTION cellshift.publish_sequence_pattern(pattern text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF coalesce(obj_description('cellshift.exhausted_sequence'::regclass, 'pg_class'), '') <> pattern THEN
+        EXECUTE format('COMMENT ON TABLE cellshift.exhausted_sequence IS %L', pattern);
+    END IF;
 END $$;

@@ -13,6 +13,8 @@ import (
 const (
 	// cachedSequenceMarker reports a sequence with a CACHE above 1.
 	cachedSequenceMarker = "cached sequence"
+	// tenantSequenceMarker has the result of tenancy.SequenceRules.FormatReadPattern.
+	tenantSequenceMarker = "tenant sequence"
 	// writeRuleMarker reports a rule that is not a view's.
 	writeRuleMarker = "write rule"
 	// globalTableMarker reports a cell with global tables.
@@ -51,6 +53,8 @@ type codeSummary struct {
 	// readsSequenceState means that some code names currval or lastval, or can call them for a statement that does not name that code.
 	hasCachedSequence, readsSequenceState bool
 	hasWriteRule, hasGlobalTables         bool
+	// tenantSequencePattern is nil unless tenants have their own sequences.
+	tenantSequencePattern *regexp.Regexp
 }
 
 // serverLocalFlags are the effects that reach only the sessions of one server.
@@ -150,12 +154,17 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 	var immutableNames, readerNames []string
 	// The value is true if a read can call the function. The empty name stands for the expressions of views, policies and defaults.
 	implicitCalls := map[string]bool{"": true}
+	if index := slices.IndexFunc(rows, func(row []string) bool { return row[1] == tenantSequenceMarker }); index >= 0 {
+		// A byte that is not UTF-8 matches the replacement character. The result is nil for a comment that is not the fence's.
+		summary.tenantSequencePattern, _ = regexp.Compile(string([]rune(rows[index][2])))
+	}
 	for _, row := range rows {
 		name, language, text := row[0], row[1], row[2]
 		summary.readsSequenceState = summary.readsSequenceState || sequenceReadPattern.MatchString(text)
 		switch language {
 		case cachedSequenceMarker:
 			summary.hasCachedSequence = true
+		case tenantSequenceMarker:
 		case writeRuleMarker:
 			summary.hasWriteRule = true
 		case globalTableMarker:
@@ -171,6 +180,9 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 			if row[3] == "t" {
 				// An immutable function, such as a cast with a handler, inserts no row.
 				scanned.Flags &^= sqlscan.FlagWritesUnfenced
+			}
+			if pattern := summary.tenantSequencePattern; pattern != nil && pattern.MatchString(text) {
+				scanned.Flags |= sqlscan.FlagReadsSequencePosition
 			}
 			summary.addScannedCode(scanned)
 			summary.nullableNames = mergeSets(summary.nullableNames, sqlscan.ListNullableSettings(text, false))
