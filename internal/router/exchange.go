@@ -124,7 +124,8 @@ type round struct {
 	// committingTenants has the session's tenant at each translated COMMIT that has not completed.
 	committingTenants []*routes.Tenant
 	// columns are those of the rows that the client is receiving, or nil if none needs translation.
-	columns *resultColumns
+	columns    *resultColumns
+	binaryCopy binaryCopy
 	// deferredTag is a CommandComplete that the client gets with the next ReadyForQuery, unless an error precedes that.
 	deferredTag wire.Message
 	// undoLength is the length of the undo log before the message that is being translated.

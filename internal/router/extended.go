@@ -211,6 +211,7 @@ func (tr *translator) translateExecute(message wire.Message) error {
 	if executed == tr.statements.unnamed {
 		executed.hasRun = true
 	}
+	tr.describeBinaryCopy(info, executed.SQL)
 	tr.sendExecute(message, portal, executed)
 	switch {
 	case info.Kind == sqlscan.KindCopyIn:

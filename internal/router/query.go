@@ -75,7 +75,8 @@ func (tr *translator) sendAutocommitQuery(message wire.Message, sql string, stat
 		return err
 	}
 	info, pendingCount := &statements[0], len(tr.pending)
-	if tr.mayReturnRowsOfRule(info) {
+	_, isBinaryCopy := tr.findBinaryCopy(info, sql)
+	if !isBinaryCopy && tr.mayReturnRowsOfRule(info) {
 		tr.sendAdmittedScript(sql, statements)
 		return nil
 	}
@@ -86,10 +87,11 @@ func (tr *translator) sendAutocommitQuery(message wire.Message, sql string, stat
 	tr.recordProgress(info, sql)
 	tr.backend.Unnamed = nil
 	followUps := tr.listFollowUps(info, sql)
-	if !isGuardExecuted && len(followUps) == 0 && !tr.guard.needsImplicitCommitGuard() {
+	if !isGuardExecuted && !isBinaryCopy && len(followUps) == 0 && !tr.guard.needsImplicitCommitGuard() {
 		tr.forwardStatement(message, info, sql)
 		return nil
 	}
+	tr.describeBinaryCopy(info, sql)
 	sql, query := tr.translateCatalogQuery(info, sql)
 	output := wire.AppendBind(wire.AppendParse(tr.backend.Output, "", sql, nil), "", "", textResultArguments)
 	tr.backend.Output = wire.AppendExecute(wire.AppendTargeted(output, wire.Describe, wire.TargetPortal, ""), "")
@@ -118,6 +120,7 @@ func (tr *translator) forwardQuery(message wire.Message, info *sqlscan.Statement
 	tr.attacher.sampleRead(info, sql, nil, noArguments)
 	tr.recordExecution(info, sql)
 	tr.backend.Unnamed = nil
+	tr.describeBinaryCopy(info, sql)
 	tr.forwardStatement(message, info, sql)
 	return nil
 }

@@ -33,6 +33,7 @@ const (
 	originCommitGuard
 	originReplayProbe
 	originTenantCheck
+	originCopyDescription
 	// originHandOver stands for all the statements of a hand-over.
 	originHandOver
 )
@@ -150,7 +151,7 @@ func (r responseReader) readResponse(current *expectation) (wire.Message, error)
 		if size <= maxUnreservedSize {
 			break
 		}
-		if messageType != wire.DataRow && messageType != wire.CopyData || current.getOrigin() != originClient || messageType == wire.DataRow && r.getColumns(current).needsTranslation() || r.isReplaying() {
+		if !r.canStreamMessage(current, messageType) {
 			if err := r.memory.reserveMemory(r.transaction.tenant, size); err != nil {
 				return nil, err
 			}
@@ -172,10 +173,21 @@ func (r responseReader) readResponse(current *expectation) (wire.Message, error)
 	return message, nil
 }
 
+// canStreamMessage reports whether the next message is a row that the client gets unchanged.
+func (r responseReader) canStreamMessage(current *expectation, messageType byte) bool {
+	return current.getOrigin() == originClient && !r.isReplaying() &&
+		(messageType == wire.DataRow && !r.getColumns(current).needsTranslation() || messageType == wire.CopyData && r.round.binaryCopy.structures == nil)
+}
+
 // handleResult reports whether message is the last response to current.
 func (r responseReader) handleResult(current *expectation, message wire.Message) (isLast bool, err error) {
 	source := current.getOrigin()
+	if source == originCopyDescription {
+		r.round.binaryCopy.recordResponse(&r.types, message)
+	}
 	switch message.GetType() {
+	case wire.CopyData:
+		r.round.binaryCopy.translateData(&r.types, message)
 	case wire.DataRow:
 		if source == originGuard {
 			r.recordAdmission(message)
@@ -250,7 +262,7 @@ func (r responseReader) handleCompletion(source origin, tag []byte) {
 	case originReplayProbe:
 		r.round.isRepeatable = string(tag) == "SELECT 1\x00"
 	case originClient:
-		r.round.hasCompletedStatement, r.types.hasReloaded = true, false
+		r.round.hasCompletedStatement, r.types.hasReloaded, r.round.binaryCopy = true, false, binaryCopy{}
 		switch string(tag) {
 		case "COMMIT\x00", "PREPARE TRANSACTION\x00":
 			r.round.hasCommitted, r.round.isReplayable = true, false
@@ -335,6 +347,8 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 		refusedRequests.Inc()
 		failure = newCutoverSideEffectError(failure)
 		message = wire.AppendError(nil, failure)
+	case current.source == originCopyDescription:
+		message = replacePosition(message, 0)
 	case current.script != nil && failure.Position > 0:
 		message = replacePosition(message, current.script.getOriginalPosition(int(failure.Position)))
 	}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
@@ -118,4 +120,31 @@ func TestBinaryRowsOfAnUndescribedPortalHaveTypeNumbers(t *testing.T) {
 		messageTypes = append(messageTypes, encoded[0])
 	}
 	require.Equal(t, "12DC12DCZ", string(messageTypes))
+}
+
+func TestBinaryCopyHasTypeNumbers(t *testing.T) {
+	f := newFixture(t)
+	conn := f.connectClient("app@1")
+	// The bytea has the bytes of an array, and must keep the cell's OID. The text makes the row too large for a buffer without a reservation.
+	f.executeSQL(conn, `CREATE TABLE "Diary" (derived int GENERATED ALWAYS AS (1) STORED, encoded bytea, moods mood[], body text)`,
+		`INSERT INTO "Diary" VALUES (DEFAULT, array_send('{calm}'::mood[]), '{busy}', repeat('x', 200000)), (DEFAULT, NULL, NULL, NULL), (DEFAULT, NULL, '{}', '')`)
+	var cellOID uint32
+	require.NoError(t, f.admins[0].QueryRow(f.ctx, "SELECT 'mood'::regtype::oid").Scan(&cellOID))
+	number := binary.BigEndian.AppendUint32(nil, f.describeType(conn, "mood"))
+	for _, sql := range []string{
+		`COPY public."Diary" TO STDOUT (FORMAT 'binary')`, `COPY BINARY "Diary" (moods, encoded) TO STDOUT`,
+		"COPY (SELECT ROW(moods::text, 1), moods, encoded FROM \"Diary\" -- comment\n) TO STDOUT WITH BINARY;",
+		`COPY (UPDATE "Diary" SET body = body RETURNING *) TO STDOUT (FORMAT BINARY)`,
+	} {
+		for _, requests := range [][]messages{{newQuery(sql)}, {newQuery("BEGIN"), newQuery(sql)}, {newPipeline(sql, "COPY (SELECT 1) TO STDOUT")}} {
+			responses := strings.Join(recordResponses(t, conn, requests), "\n")
+			countOccurrences := func(oid []byte) int { return strings.Count(responses, " "+strings.Trim(fmt.Sprint(oid), "[]")) }
+			require.Equal(t, 2, countOccurrences(number), sql)
+			require.Equal(t, 1, countOccurrences(append(binary.BigEndian.AppendUint32(nil, cellOID), 0, 0, 0, 1, 0, 0, 0, 1)), sql)
+		}
+	}
+	f.requireCode(pgerrcode.UndefinedTable, f.trySQL(conn, "COPY absent TO STDOUT (FORMAT binary)"))
+	f.requireCode(pgerrcode.UndefinedColumn, f.trySQL(conn, "COPY item (absent) TO STDOUT (FORMAT binary)"))
+	f.executeSQL(conn, "COPY ("+incrementSQL+" RETURNING n) TO STDOUT (FORMAT binary)")
+	require.Equal(t, "1", f.queryText(f.admins[0], counterSQL))
 }
