@@ -32,6 +32,9 @@ type scriptEdit struct {
 // sendScript sends a Query with a guard in its text for each transaction. The guard follows
 // BEGIN and SET, because those must precede the transaction's first snapshot.
 func (tr *translator) sendScript(sql string, statements []sqlscan.Statement) error {
+	if index := slices.IndexFunc(statements[:len(statements)-1], endsTransaction); index >= 0 && tr.standby != nil {
+		return tr.splitStandbyScript(sql, statements[index].End)
+	}
 	err := tr.admitScript(sql, statements)
 	if err != nil {
 		if last := findLastControl(statements); last == sqlscan.KindBegin && tr.backend == nil && tr.round.failure != nil {
@@ -177,6 +180,10 @@ func mayWrite(statements []sqlscan.Statement, isReadOnly bool) bool {
 		}
 	}
 	return false
+}
+
+func endsTransaction(info sqlscan.Statement) bool {
+	return info.Kind == sqlscan.KindCommit || info.Kind == sqlscan.KindRollback
 }
 
 func hasCopyIn(statements []sqlscan.Statement) bool {

@@ -2,7 +2,9 @@ package router
 
 import (
 	"slices"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
 
@@ -93,4 +95,49 @@ func (e *exchange) refuseStandbyLock() error {
 	e.avoidsStandbys = true
 	return e.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the statement can take an advisory lock or create session state, and its transaction runs on a standby"),
 		"Retry the transaction. This session now uses the primary."))
+}
+
+// leaveStandby replaces the backend with one of the primary if a standby's transaction has ended before its request, because the next transaction can write.
+func (tr *translator) leaveStandby() error {
+	t := &tr.transaction
+	if !t.hasEndedOnStandby || tr.standby == nil {
+		return nil
+	}
+	t.hasEndedOnStandby = false
+	// After an error, the client's own Sync must end the skipping of messages.
+	if err := tr.receiveResponses(); err != nil {
+		return err
+	}
+	if !tr.isSynchronized {
+		tr.sendSync()
+	}
+	// AND CHAIN begins another READ ONLY transaction.
+	if err := tr.receiveResponses(); err != nil || tr.backend.Status != wire.StatusIdle {
+		return err
+	}
+	tr.round.isReplayable = false
+	if err := tr.confirmStandbyResults(); err != nil {
+		return err
+	}
+	t.prelude = nil
+	if err := tr.state.finishBackendRound(); err != nil {
+		return err
+	}
+	return tr.attacher.attachBackend(nil)
+}
+
+// splitStandbyScript runs sql up to the byte offset end, at which a standby's transaction ends, and then sends the remainder.
+func (tr *translator) splitStandbyScript(sql string, end int) error {
+	if err := tr.sendScript(sql[:end], tr.scanStatements(sql[:end])); err != nil {
+		return err
+	}
+	if err := tr.receiveResponses(); err != nil {
+		return err
+	}
+	if err := tr.leaveStandby(); err != nil {
+		return err
+	}
+	// The spaces keep the positions of errors.
+	remainder := strings.Repeat(" ", utf8.RuneCountInString(sql[:end])) + sql[end:]
+	return tr.sendScript(remainder, tr.scanStatements(remainder))
 }

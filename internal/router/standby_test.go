@@ -166,3 +166,28 @@ func TestStandbyStreamsResultsDuringLargeRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestLeavesTheStandbyWhenItsTransactionEnds(t *testing.T) {
+	f, _ := newServerFixture(t, pgtest.Options{Standbys: 1})
+	f.executeSQL(f.connectClient("app@1"), "CREATE FUNCTION try_increment() RETURNS void LANGUAGE plpgsql AS $$ BEGIN "+incrementSQL+"; EXCEPTION WHEN OTHERS THEN END $$")
+	conn := f.connectForStandbyReads()
+	for index, requests := range [][]messages{
+		{newQuery("COMMIT; SELECT try_increment()")},
+		{newQuery("SET work_mem = '77MB'; COMMIT; " + incrementSQL)},
+		{newQuery("ROLLBACK; BEGIN"), newQuery(incrementSQL), newQuery("COMMIT")},
+		{newQuery("COMMIT AND CHAIN; END; " + incrementSQL)},
+		{newQuery("SET absent = 1; COMMIT; " + incrementSQL), newQuery("ROLLBACK; " + incrementSQL)},
+		{newPipeline("COMMIT", incrementSQL)},
+		{newPipeline("COMMIT", "BEGIN", incrementSQL), newQuery("ROLLBACK; " + incrementSQL)},
+		{newPipeline("SET absent = 1", "COMMIT", incrementSQL), newPipeline("ROLLBACK", "BEGIN", incrementSQL, "COMMIT")},
+		{append(newUnnamed("COMMIT"), flushMessage), newPipeline(incrementSQL)},
+	} {
+		for isStandby := false; !isStandby; {
+			f.executeSQL(conn, "ROLLBACK", "BEGIN READ ONLY")
+			isStandby = f.queryText(conn, "SELECT pg_is_in_recovery()") == "t"
+		}
+		responses := recordResponses(t, conn, requests)
+		require.Equal(t, strconv.Itoa(index+1), f.queryText(f.admins[0], counterSQL), responses)
+	}
+	require.Equal(t, "77MB", f.queryText(conn, "SHOW work_mem"))
+}

@@ -30,6 +30,8 @@ type transaction struct {
 	isStarted bool
 	// hasSnapshot means that a statement has accessed data since the last translated end of a transaction.
 	hasSnapshot bool
+	// hasEndedOnStandby means that COMMIT or ROLLBACK has been translated for a standby, and leaveStandby has not run since.
+	hasEndedOnStandby bool
 	// isStandalone means that the last statement to access data can have committed by itself.
 	isStandalone bool
 	// isAborted means that the transaction's last event was an error or a rollback.
@@ -117,7 +119,7 @@ func (tr *translator) recordProgress(info *sqlscan.Statement, sql string) {
 	case sqlscan.KindCommit, sqlscan.KindRollback:
 		tr.round.mayCommit = tr.round.mayCommit || info.Kind == sqlscan.KindCommit
 		t.isExplicit, t.isReadOnly, t.isStarted, tr.round.isGuarded, t.guard.hasSettings = false, false, true, false, false
-		tr.round.hasTransactionEnd, t.isFailed, t.hasSnapshot = true, t.isBeginFailed, false
+		tr.round.hasTransactionEnd, t.isFailed, t.hasSnapshot, t.hasEndedOnStandby = true, t.isBeginFailed, false, tr.standby != nil
 		if info.Kind == sqlscan.KindRollback {
 			t.guard.recordRollback()
 		}

@@ -47,6 +47,11 @@ func (tr *translator) translateRequest() error {
 }
 
 func (tr *translator) translateMessage(message wire.Message) error {
+	if message.GetType() != wire.Sync && message.GetType() != wire.Close {
+		if err := tr.leaveStandby(); err != nil {
+			return err
+		}
+	}
 	switch message.GetType() {
 	case wire.Parse:
 		return tr.translateParse(message)
