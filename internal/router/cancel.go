@@ -16,11 +16,17 @@ import (
 
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
-// clientCheckInterval is how long a request runs before the router checks that its client is still connected.
-const clientCheckInterval = 700 * time.Millisecond
+const (
+	// clientCheckInterval is how long a request runs before the router checks that its client is still connected.
+	clientCheckInterval = 700 * time.Millisecond
+	// maxCancelDelay bounds each wait before a cancel request is sent or repeated.
+	maxCancelDelay         = time.Second
+	firstCancelRepeatDelay = 100 * time.Millisecond
+)
 
 var errClientVanished = errors.New("the client has disconnected")
 
@@ -59,16 +65,25 @@ func (c *cancelState) clearTarget() (closeCause error) {
 	return closeCause
 }
 
-// startRequest forgets a cancel request that arrived too late for the previous request.
-func (c *cancelState) startRequest() {
-	c.requestNumber.Add(1)
+// forgetCancellation drops a cancel request that arrived too late for the previous request.
+func (c *cancelState) forgetCancellation() {
 	select {
 	case <-c.requests:
 	default:
 	}
 }
 
+func (c *cancelState) startRequest() { c.requestNumber.Add(1) }
+
 func (c *cancelState) finishRequest() { c.requestNumber.Add(1) }
+
+// checkCancellation fails a statement of kind, before it is sent, if a cancel request has arrived while the router prepared for it.
+func (e *exchange) checkCancellation(kind sqlscan.Kind) error {
+	if len(e.cancel.requests) == 0 || !kind.AccessesData() && kind != sqlscan.KindLock {
+		return nil
+	}
+	return e.failStatement(newCancelError())
+}
 
 // cancelRegistry finds sessions by the key that their clients were given.
 type cancelRegistry struct {
@@ -116,7 +131,10 @@ func (r *cancelRegistry) cancelStatement(ctx context.Context, key []byte) {
 	if state == nil || subtle.ConstantTimeCompare(state.secret, key[4:]) != 1 {
 		return
 	}
+	state.waitForRequestStart()
+	requestNumber := state.requestNumber.Load()
 	state.cancelRequest(ctx)
+	go state.repeatCancellation(context.WithoutCancel(ctx), requestNumber|1)
 }
 
 // cancelVanishedClients cancels the long requests whose clients have disconnected, until ctx ends.
@@ -168,10 +186,35 @@ func (c *cancelState) abandonRequest() {
 	}
 }
 
+// waitForRequestStart keeps a cancel request from overtaking the request that its client has sent before.
+func (c *cancelState) waitForRequestStart() {
+	for start := time.Now(); c.requestNumber.Load()%2 == 0 && c.client.HasSocketInput() && time.Since(start) < maxCancelDelay; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func (c *cancelState) cancelRequest(ctx context.Context) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.interruptWait()
+	c.cancelTarget(ctx)
+}
+
+// repeatCancellation cancels the request with requestNumber again while it runs. A server ignores a cancel request
+// that arrives between two messages, and the router's own messages precede the client's.
+func (c *cancelState) repeatCancellation(ctx context.Context, requestNumber uint64) {
+	for delay := firstCancelRepeatDelay; delay < maxCancelDelay && c.requestNumber.Load() <= requestNumber; delay *= 2 {
+		time.Sleep(delay)
+		c.mutex.Lock()
+		if c.requestNumber.Load() == requestNumber && len(c.requests) > 0 {
+			c.cancelTarget(ctx)
+		}
+		c.mutex.Unlock()
+	}
+}
+
+// cancelTarget requires c.mutex.
+func (c *cancelState) cancelTarget(ctx context.Context) {
 	if c.target == nil {
 		return
 	}

@@ -124,6 +124,9 @@ func (tr *translator) translateBind(message wire.Message) error {
 	if err := tr.ensurePrepared(bound); err != nil {
 		return err
 	}
+	if err := tr.checkCancellation(bound.info.Kind); err != nil {
+		return err
+	}
 	tr.attacher.sampleRead(bound.info, bound.SQL, bound.ParameterTypes, arguments)
 	if bound.catalogQuery != nil {
 		arguments = tr.types.translateArguments(arguments)

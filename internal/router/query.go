@@ -117,6 +117,9 @@ func (tr *translator) forwardQuery(message wire.Message, info *sqlscan.Statement
 	if err := tr.admitCalls(info, sql, nil); err != nil {
 		return err
 	}
+	if err := tr.checkCancellation(info.Kind); err != nil {
+		return err
+	}
 	tr.attacher.sampleRead(info, sql, nil, noArguments)
 	tr.recordExecution(info, sql)
 	tr.backend.Unnamed = nil

@@ -153,7 +153,10 @@ func (tr *translator) admitScript(sql string, statements []sqlscan.Statement) er
 	if !accessesData {
 		return nil
 	}
-	return tr.attacher.waitForStandby()
+	if err := tr.attacher.waitForStandby(); err != nil {
+		return err
+	}
+	return tr.checkCancellation(sqlscan.KindOther)
 }
 
 // findLastControl returns the kind of the last statement that begins or ends a transaction, or KindOther.

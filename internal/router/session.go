@@ -52,6 +52,7 @@ func (s *session) serveRequests() error {
 			return err
 		}
 		s.takeBuffers()
+		s.cancel.forgetCancellation()
 		if err := (requestReader{&s.client, &s.memory, s.transaction.tenant, &s.request}).readRequest(); err != nil {
 			return err
 		}

@@ -15,6 +15,14 @@ func (c *Conn) IsSilent() bool {
 	})
 }
 
+// HasSocketInput reports, without blocking, that the socket has bytes which have not been read. Any goroutine may call it.
+func (c *Conn) HasSocketInput() bool {
+	return testDescriptor(c.Conn, func(descriptor uintptr) bool {
+		count, _ := peekByte(descriptor)
+		return count > 0
+	})
+}
+
 // HasPeerClosed reports, without blocking, that the peer has closed the connection. Any goroutine may call it.
 func (c *Conn) HasPeerClosed() bool { return testDescriptor(c.Conn, hasPeerClosed) }
 
