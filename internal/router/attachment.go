@@ -44,7 +44,7 @@ func (a *attacher) attachBackend(info *sqlscan.Statement) error {
 	if err := a.waitForBackend(info); err != nil {
 		return err
 	}
-	a.round.hasAttached = true
+	a.round.attachTime = time.Now()
 	if a.route != nil {
 		// The opening of the backend can have found a later route.
 		a.minimumEpoch = a.transaction.tenant.GetRoute().GetMinimumEpoch(a.group.Address.Name)

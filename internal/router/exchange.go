@@ -103,10 +103,10 @@ type round struct {
 	// hasSentBoundGuard means that isReplayable must not change before that guard's result has been read.
 	hasSentBoundGuard bool
 	hasPassedGuard    bool
-	// fenceWaitStart is zero unless the attempt was sent then without a limit on its wait for a freeze.
+	// fenceWaitStart is zero unless the attempt was sent then, and can have waited in the cell: for a freeze, or for a global row.
 	fenceWaitStart time.Time
-	// hasAttached means that the backend was idle after the request arrived, so its transaction has begun since.
-	hasAttached bool
+	// attachTime is zero unless the backend was idle after the request arrived, so that its transaction has begun since.
+	attachTime time.Time
 	// checkedEpoch is the minimum epoch that the last guard was given.
 	checkedEpoch domain.Epoch
 	// hasTenantLeft means that failure is a refusal by a cell that no longer owns the tenant.

@@ -14,6 +14,9 @@ import (
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
+// cellWaitMargin is the time for a round trip to a cell, which cellshift.get_wait_deadline also leaves.
+const cellWaitMargin = 50 * time.Millisecond
+
 // readGuard queues the statements that let the cell refuse a tenant that it does not own. Its methods require an attached backend.
 // In each round, a guard precedes the first statement of each transaction that accesses a tenant's data. Its state is transaction.guard.
 type readGuard struct{ *exchange }
@@ -77,12 +80,22 @@ func (g readGuard) guardStatement(info *sqlscan.Statement, sql string, isIrrever
 	return nil
 }
 
-// getMaxWaitMilliseconds is zero if a refused write can wait in the router, where it holds no backend.
+// getMaxWaitMilliseconds is not positive if a refused write can wait in the router, where it holds no backend.
+// A negative value is what the cell must deduct from its other waits. See cellshift.get_wait_deadline.
 func (g readGuard) getMaxWaitMilliseconds(canReplay bool) int64 {
-	if canReplay && g.round.isReplayable {
+	switch {
+	case !canReplay || !g.round.isReplayable:
+		return max(1, g.wait.getRemainingWait().Milliseconds())
+	case g.hasWaitedNearCutover():
+		return -(g.wait.getElapsed() + cellWaitMargin).Milliseconds()
+	default:
 		return 0
 	}
-	return max(0, g.wait.getRemainingWait().Milliseconds())
+}
+
+// hasWaitedNearCutover reports whether the cell must know the request's waits so far.
+func (g readGuard) hasWaitedNearCutover() bool {
+	return g.wait.getElapsed() > cellWaitMargin && (g.wait.isCutover || g.wait.mayBeNearCutover(g.transaction.tenant))
 }
 
 // getMinimumEpoch returns the least epoch at which the backend's cell can own the transaction's tenant.
@@ -114,6 +127,10 @@ func (g readGuard) findAdmission() pool.Admission {
 
 // selectGuard returns the cheapest guard that is sufficient for the next statement.
 func (g readGuard) selectGuard() guardForm {
+	if g.hasWaitedNearCutover() {
+		// Only the full check always assigns the longest wait.
+		return guardForm{}
+	}
 	t, admission := &g.transaction, g.findAdmission()
 	return guardForm{kind: admission.Kind, assignsTenant: admission.Generation != nil && (!t.guard.hasSettings || !t.isExplicit || g.mayResetSettings())}
 }
@@ -127,7 +144,7 @@ func (e *exchange) mayResetSettings() bool {
 // That guard fails when the admission has ended, so the request must be replayable.
 func (g readGuard) trySendBoundGuard(info *sqlscan.Statement, sql string) bool {
 	t, key := &g.transaction, g.transaction.tenant.Key
-	if !g.round.isReplayable || !g.round.hasAttached || t.isStarted || !isASCII(string(key)) || g.findAdmission().Generation == nil {
+	if !g.round.isReplayable || g.round.attachTime.IsZero() || t.isStarted || !isASCII(string(key)) || g.findAdmission().Generation == nil || g.hasWaitedNearCutover() {
 		return false
 	}
 	form := guardForm{kind: t.guard.admission.Kind, isBound: true, assignsTenant: t.guard.sessionTenant != key || t.assignsTenantSetting || g.mayResetSettings()}

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -95,9 +96,24 @@ func (m *memoryAccount) reserveMemory(tenant *routes.Tenant, size int) error {
 		return nil
 	}
 	defer m.wait.recordWait(time.Now())
+	return m.acquireMemory(m.shutdown, tenant, size)
+}
+
+// reserveRequestMemory is reserveMemory for a message that has not run, which can therefore also fail with errBufferTimeout.
+func (m *memoryAccount) reserveRequestMemory(tenant *routes.Tenant, size int) error {
+	if m.tryReserveMemory(tenant, size) {
+		return nil
+	}
+	defer m.wait.recordWait(time.Now())
+	ctx, stop := m.wait.withCutoverDeadline(m.shutdown, tenant)
+	defer stop()
+	return m.acquireMemory(ctx, tenant, size)
+}
+
+func (m *memoryAccount) acquireMemory(ctx context.Context, tenant *routes.Tenant, size int) error {
 	m.releaseMemory()
 	m.selectShare(tenant)
-	ctx, cancel := context.WithTimeout(m.shutdown, m.budget.timeout)
+	ctx, cancel := context.WithTimeout(ctx, m.budget.timeout)
 	defer cancel()
 	reservation := m.getReservation(size)
 	if m.share.Acquire(ctx, reservation) == nil {
@@ -106,6 +122,9 @@ func (m *memoryAccount) reserveMemory(tenant *routes.Tenant, size int) error {
 			return nil
 		}
 		m.share.Release(reservation)
+	}
+	if errors.Is(context.Cause(ctx), errBufferTimeout) {
+		return errBufferTimeout
 	}
 	return addHint(newFatalError(pgerrcode.OutOfMemory, "the router had no memory for a message of %d bytes", size), "Raise --max-buffered-bytes.")
 }
@@ -128,7 +147,15 @@ func (tr *translator) reserveScanMemory(sql string) error {
 		return tr.failStatement(addHint(newError(pgerrcode.ProgramLimitExceeded, "the query string has %d statements, and the router's limit is %d", count, limit),
 			"Split it, or raise --max-buffered-bytes."))
 	}
-	return tr.memory.reserveMemory(tr.transaction.tenant, len(tr.request.frames)+count*statementOverhead/copyCount)
+	err := tr.memory.reserveRequestMemory(tr.transaction.tenant, len(tr.request.frames)+count*statementOverhead/copyCount)
+	if errors.Is(err, errBufferTimeout) {
+		return tr.failWithoutMemory()
+	}
+	return err
+}
+
+func (e *exchange) failWithoutMemory() error {
+	return e.failStatement(e.wait.newResourceTimeoutError("memory of the router"))
 }
 
 // accountStatements adds the change of the client's prepared statements to the router's sum.

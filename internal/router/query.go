@@ -28,6 +28,9 @@ func (tr *translator) translateQuery(message wire.Message) error {
 }
 
 func (tr *translator) sendQuery(message wire.Message) error {
+	if message.GetType() == discardedQuery {
+		return tr.failWithoutMemory()
+	}
 	if message.GetType() == wire.FunctionCall {
 		return tr.forwardQuery(message, classifyFunctionCall(message), "")
 	}

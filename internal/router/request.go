@@ -15,6 +15,12 @@ import (
 // maxRequestSize is the size at which a pipeline is cut, as if the client had sent Flush.
 const maxRequestSize = 1 << 20
 
+// These message types, which no client can send, stand for a message for which the router had no memory. discardedQuery implies a Sync.
+const (
+	discardedMessage byte = iota
+	discardedQuery
+)
+
 // errRequestCut means that the next message belongs to the next request.
 var errRequestCut = errors.New("the request is cut")
 
@@ -77,12 +83,14 @@ type requestReader struct {
 }
 
 // appendClientMessage adds the next message, of size bytes, to the request.
-func (r requestReader) appendClientMessage(size int) error {
+func (r requestReader) appendClientMessage(messageType byte, size int) error {
 	if total := len(r.request.frames) + size; total > maxUnreservedSize && !r.memory.tryReserveMemory(r.tenant, total) {
 		if size <= maxUnreservedSize || len(r.request.frames) > maxUnreservedSize {
 			return errRequestCut
 		}
-		if err := r.memory.reserveMemory(r.tenant, total); err != nil {
+		if err := r.memory.reserveRequestMemory(r.tenant, total); errors.Is(err, errBufferTimeout) {
+			return r.discardClientMessage(messageType, size)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -98,6 +106,16 @@ func (r requestReader) appendClientMessage(size int) error {
 			return err
 		}
 	}
+}
+
+// discardClientMessage replaces the next message, of size bytes, with one that fails.
+func (r requestReader) discardClientMessage(messageType byte, size int) error {
+	replacement := discardedMessage
+	if messageType == wire.Query || messageType == wire.FunctionCall {
+		replacement = discardedQuery
+	}
+	r.request.frames = wire.AppendMessage(r.request.frames, replacement)
+	return r.client.streamMessage(io.Discard, size)
 }
 
 // completesStatement reports whether a message continues the usual sequence of one statement, which is not cut, so that it can be replayed.
@@ -119,7 +137,7 @@ func (r requestReader) readRequest() error {
 			if len(r.request.frames) >= maxRequestSize && !completesStatement(previousType, messageType) {
 				return nil
 			}
-			previousType, err = messageType, r.appendClientMessage(size)
+			previousType, err = messageType, r.appendClientMessage(messageType, size)
 			if errors.Is(err, errRequestCut) {
 				return nil
 			}

@@ -319,6 +319,10 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 		r.round.retry = retry{reason: retryOnNewBackend}
 		return nil
 	case isRefusal && r.round.isReplayable && r.isWorthRetrying(refusal):
+		// A follow-up refuses only reads, which are repeated however long they ran.
+		if current.getOrigin() != originRouter && r.group.Catalog.HasGlobalTables() {
+			r.round.fenceWaitStart = r.round.attachTime
+		}
 		r.round.retry = retry{
 			reason: retryRefused, route: r.route, cell: r.group.Address.Name,
 			refusal: refusal, tenant: r.transaction.tenant, hasTenantLeft: r.hasTenantLeft(refusal),

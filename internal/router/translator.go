@@ -63,6 +63,8 @@ func (tr *translator) translateMessage(message wire.Message) error {
 		return tr.translateExecute(message)
 	case wire.Close:
 		return tr.translateClose(message)
+	case discardedMessage:
+		return tr.failWithoutMemory()
 	case wire.Sync:
 		return tr.translateSync()
 	default:

@@ -2,6 +2,9 @@ package router
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -9,6 +12,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
 
@@ -22,6 +26,8 @@ const (
 	// hintRetryCount is how often a request polls a hinted cell before it asks the routed one again.
 	hintRetryCount = 2
 )
+
+var errBufferTimeout = errors.New("the request has used up the buffer timeout")
 
 // waitState spans the attempts of one request, and paces them. Only router, cancelRequests and inherited outlast the request.
 type waitState struct {
@@ -220,20 +226,43 @@ func (w *waitState) newBufferTimeoutError() *pgconn.PgError {
 }
 
 // checkDeadline returns an error if the request has used up the buffer timeout, and a retry or a cutover is among the possible causes.
-// Without the controllers, a router cannot rule out a cutover.
 func (w *waitState) checkDeadline() *pgconn.PgError {
 	switch {
 	case w.getRemainingWait() > 0:
 		return nil
 	case w.hasWaited():
 		return w.newBufferTimeoutError()
-	case w.writingTenant != nil && (w.writingTenant.GetRoute().IsNearCutover() || !w.router.routes.IsCurrent()):
-		bufferTimeouts.Inc()
-		return addHint(newError(pgerrcode.SerializationFailure, "no pooled connection became available in %v, and a cutover can be the cause; the statement was not run",
-			w.router.config.BufferTimeout), "Retry the transaction.")
+	case w.mayBeNearCutover(w.writingTenant):
+		return w.newResourceTimeoutError("pooled connection")
 	default:
 		return nil
 	}
+}
+
+// mayBeNearCutover is false for nil. Without the controllers, a router cannot rule out a cutover.
+func (w *waitState) mayBeNearCutover(tenant *routes.Tenant) bool {
+	return tenant != nil && (tenant.GetRoute().IsNearCutover() || !w.router.routes.IsCurrent())
+}
+
+func (w *waitState) newResourceTimeoutError(resource string) *pgconn.PgError {
+	bufferTimeouts.Inc()
+	return addHint(newError(pgerrcode.SerializationFailure, "no %s became available in %v, and a cutover can be the cause; the statement was not run",
+		resource, w.router.config.BufferTimeout), "Retry the transaction.")
+}
+
+// withCutoverDeadline returns a context that ends with errBufferTimeout once the remaining wait is over and tenant may be near a cutover.
+// The caller must call stop before it changes w.
+func (w *waitState) withCutoverDeadline(parent context.Context, tenant *routes.Tenant) (ctx context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for delay := w.getRemainingWait(); pg.Sleep(ctx, delay) == nil; delay = maxBackoff {
+			if w.mayBeNearCutover(tenant) {
+				cancel(errBufferTimeout)
+			}
+		}
+	})
+	return ctx, func() { cancel(nil); watcher.Wait() }
 }
 
 func (w *waitState) newQueueTimeoutError(timeout time.Duration) *pgconn.PgError {

@@ -196,6 +196,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.exclude_claims(root regclass) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '5s' AS $$
 BEGIN
+    FOUND := set_config('lock_timeout', greatest(1, ceil(1000 * extract(epoch FROM cellshift.get_wait_deadline(clock_timestamp()) - clock_timestamp())))::text, true) IS NULL;
     LOCK TABLE cellshift.claim_lock IN ROW EXCLUSIVE MODE;
     IF EXISTS (SELECT FROM cellshift.claim_counter WHERE cellshift.is_replaced(xmax)) THEN
         RAISE lock_not_available;

@@ -168,6 +168,19 @@ BEGIN
     END IF;
 END $$;
 
+-- The end of a write's wait, for anything but a freeze, that has begun at start_time. All its waits share 5 s, less 100 ms for polling and delivery.
+-- A positive cellshift.max_wait_ms is what a router has left of them, and a negative one what it has used. wait_for_write_lock assigns cellshift.paused_statement.
+CREATE OR REPLACE FUNCTION cellshift.get_wait_deadline(start_time timestamptz) RETURNS timestamptz
+LANGUAGE plpgsql AS $$
+DECLARE
+    max_wait_ms integer := coalesce(substring(current_setting('cellshift.max_wait_ms', true) FROM '^-?[0-9]{1,9}$'), '0');
+BEGIN
+    IF current_setting('cellshift.paused_statement', true) = extract(epoch FROM statement_timestamp())::text THEN
+        start_time := statement_timestamp();
+    END IF;
+    RETURN start_time + (CASE WHEN max_wait_ms > 0 THEN least(max_wait_ms, 5000) ELSE 5000 + max_wait_ms END - 100) * interval '1 millisecond';
+END $$;
+
 -- Pauses briefly and returns false, unless the replica has everything that the home had committed when get_global_cycle returned start_cycle.
 CREATE OR REPLACE FUNCTION cellshift.poll_global_cycle(start_cycle bigint, start_time timestamptz) RETURNS boolean
 LANGUAGE plpgsql AS $$
@@ -180,7 +193,7 @@ BEGIN
             RAISE EXCEPTION 'rows of global tables have arrived since the snapshot of this transaction' USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift';
         END IF;
         RETURN true;
-    ELSIF clock_timestamp() > start_time + interval '5 s' THEN
+    ELSIF clock_timestamp() > cellshift.get_wait_deadline(start_time) THEN
         RAISE EXCEPTION 'the global tables of this cell have not caught up with their home within 5 s' USING
             ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', HINT = '`cellshift cell list` shows the cause.';
     ELSIF clock_timestamp() > start_time + interval '300 ms' THEN
@@ -219,7 +232,7 @@ BEGIN
         IF announced_number IS NULL AND (is_own_deletion OR has_fixed_snapshot OR clock_timestamp() > start_time + interval '1 s') THEN
             PERFORM pg_advisory_xact_lock_shared(cellshift.get_global_reinsertion_lock());
             announced_number := set_config('cellshift.global_reinsertion', nextval('cellshift.global_reinsertion')::text, true);
-        ELSIF clock_timestamp() > start_time + interval '5 s' THEN
+        ELSIF clock_timestamp() > cellshift.get_wait_deadline(start_time) THEN
             RAISE EXCEPTION 'this row of global table % has the key of a deleted row, which a replica still has after 5 s', root USING
                 ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', HINT = '`cellshift cell list` shows the cause.';
         END IF;

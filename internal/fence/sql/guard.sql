@@ -21,6 +21,7 @@ BEGIN
         BEGIN
             PERFORM set_config('lock_timeout', ceil(least(interval_ms, remaining_ms))::text, true);
             PERFORM pg_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key));
+            PERFORM set_config('cellshift.paused_statement', extract(epoch FROM statement_timestamp())::text, true);
             RETURN;
         EXCEPTION WHEN lock_not_available THEN
             interval_ms := least(interval_ms * 1.2, 100);
