@@ -43,6 +43,8 @@ type cancelState struct {
 	requestNumber     atomic.Uint64
 	lastCheckedNumber uint64
 	hasClientVanished atomic.Bool
+	// isServing becomes false before the client can have the last response, and so before requestNumber changes.
+	isServing atomic.Bool
 
 	// mutex is held while a request is sent, so that the backend cannot pass to another client before it arrives.
 	mutex  sync.Mutex
@@ -188,7 +190,7 @@ func (c *cancelState) abandonRequest() {
 
 // waitForRequestStart keeps a cancel request from overtaking the request that its client has sent before.
 func (c *cancelState) waitForRequestStart() {
-	for start := time.Now(); c.requestNumber.Load()%2 == 0 && c.client.HasSocketInput() && time.Since(start) < maxCancelDelay; {
+	for start := time.Now(); !c.isServing.Load() && c.client.HasSocketInput() && time.Since(start) < maxCancelDelay; {
 		time.Sleep(time.Millisecond)
 	}
 }

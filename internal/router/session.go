@@ -53,6 +53,7 @@ func (s *session) serveRequests() error {
 		}
 		s.takeBuffers()
 		s.cancel.forgetCancellation()
+		s.cancel.isServing.Store(true)
 		if err := (requestReader{&s.client, &s.memory, s.transaction.tenant, &s.request}).readRequest(); err != nil {
 			return err
 		}
@@ -113,6 +114,7 @@ func (s *session) finishRound() error {
 		}
 		s.client.Output = wire.AppendMessage(s.client.Output, wire.ReadyForQuery, status)
 	}
+	s.cancel.isServing.Store(s.isReplaying())
 	// The responses are valid even if the session cannot continue.
 	if err := s.flushOutput(); err != nil {
 		return err
