@@ -23,3 +23,21 @@ The rollback on a hung server, the check of a client's last backend, the replace
 The measurement was not repeated. Its failed requests are recorded only as 40001, except for one timeout of the client.
 
 **Tests.** `TestWaitForAPooledConnectionEndsAtTheBufferTimeout`, `TestWaitInTheFenceCountsTowardsTheBufferTimeout`. The other rows have no test.
+
+## Memory, global rows and absent parents
+
+These three were bounded later, by the router's fixer.
+
+| Order of the waits | Fix | Test |
+|---|---|---|
+| For memory, around a cutover | The wait ends with the 5 s. The router discards the message, and answers it with 40001. A FATAL error was rejected: a client that is still sending sees only a reset, and so an unknown outcome. | `TestWaitForMemoryEndsAtTheBufferTimeout` |
+| In the router, then in the cell | The guard passes the time used as a negative `max_wait_ms`, which every released fence reads as 0. `get_wait_deadline` deducts it. | `TestNewOwnerLearnsHowLongAWriteHasWaited`, `TestWaitForAGlobalRowSharesTheLimitOfARouter` |
+| For a freeze in the cell, then for a row | The second wait counts from the start of the statement. Doing so always would fail every long statement that needs a new global row. | `TestWaitForAGlobalRowSharesTheLimitOfAFreeze` |
+| For a row, then in the router | On a cell with global tables, a write's refused attempt counts in full. | `TestRefusedAttemptOnACellWithGlobalTablesCountsTowardsTheBufferTimeout` |
+
+The wait for the claims' lock uses the same deadline, and has no test.
+
+**Cost.** On a cell with global tables, a statement that runs for 5 s before a freeze refuses its first write gets 40001 instead of a replay. A request that has waited 50 ms around a cutover gets the full guard. A large read also fails after 5 s without memory.
+
+**No fix for a hung owner.** Once the write and its commit are sent, a server that hangs before the commit and one that hangs after it look the same. A retryable error at 5 s would then duplicate the write, so `--cell-timeout` ends it with 08007.
+Sending the commit separately would only narrow that window, at a round trip for each write. `documented/write-to-hung-source-exceeds-limit` shows it.
