@@ -63,7 +63,7 @@ func (s routeService) WatchRoutes(ctx context.Context, request *cellshiftv1.Watc
 }
 
 func (s routeService) RenewShares(_ context.Context, request *cellshiftv1.RenewSharesRequest) (*cellshiftv1.RenewSharesResponse, error) {
-	return s.fleet.Shares.RenewShares(request)
+	return s.fleet.RenewShares(request)
 }
 
 // readTenant is a linearizable read that accepts any spelling of the key. The record is empty for an unknown tenant.

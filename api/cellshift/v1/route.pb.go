@@ -1177,7 +1177,9 @@ type RenewSharesResponse struct {
 	Shares      map[string]int32 `protobuf:"bytes,1,rep,name=shares,proto3" json:"shares,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RouterCount int32            `protobuf:"varint,2,opt,name=router_count,json=routerCount,proto3" json:"router_count,omitempty"`
 	// By cell.
-	CodeVersions  map[string]*CodeVersion `protobuf:"bytes,3,rep,name=code_versions,json=codeVersions,proto3" json:"code_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	CodeVersions map[string]*CodeVersion `protobuf:"bytes,3,rep,name=code_versions,json=codeVersions,proto3" json:"code_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Includes the renames that the samples of code_versions have seen.
+	TypeOverrides *TypeOverrides `protobuf:"bytes,4,opt,name=type_overrides,json=typeOverrides,proto3" json:"type_overrides,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1233,6 +1235,58 @@ func (x *RenewSharesResponse) GetCodeVersions() map[string]*CodeVersion {
 	return nil
 }
 
+func (x *RenewSharesResponse) GetTypeOverrides() *TypeOverrides {
+	if x != nil {
+		return x.TypeOverrides
+	}
+	return nil
+}
+
+// TypeOverrides has the OIDs that routers show for renamed types, by a hash of the type's name.
+type TypeOverrides struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Numbers       map[uint64]uint32      `protobuf:"bytes,1,rep,name=numbers,proto3" json:"numbers,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TypeOverrides) Reset() {
+	*x = TypeOverrides{}
+	mi := &file_cellshift_v1_route_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TypeOverrides) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TypeOverrides) ProtoMessage() {}
+
+func (x *TypeOverrides) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_route_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TypeOverrides.ProtoReflect.Descriptor instead.
+func (*TypeOverrides) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *TypeOverrides) GetNumbers() map[uint64]uint32 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
 // CodeVersion changes with a cell's functions, views, policies and session defaults. A router reads those only when it does.
 type CodeVersion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1245,7 +1299,7 @@ type CodeVersion struct {
 
 func (x *CodeVersion) Reset() {
 	*x = CodeVersion{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[19]
+	mi := &file_cellshift_v1_route_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1311,7 @@ func (x *CodeVersion) String() string {
 func (*CodeVersion) ProtoMessage() {}
 
 func (x *CodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[19]
+	mi := &file_cellshift_v1_route_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1324,7 @@ func (x *CodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeVersion.ProtoReflect.Descriptor instead.
 func (*CodeVersion) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CodeVersion) GetHash() int64 {
@@ -1311,7 +1365,7 @@ type CellConnections struct {
 
 func (x *CellConnections) Reset() {
 	*x = CellConnections{}
-	mi := &file_cellshift_v1_route_proto_msgTypes[20]
+	mi := &file_cellshift_v1_route_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1377,7 @@ func (x *CellConnections) String() string {
 func (*CellConnections) ProtoMessage() {}
 
 func (x *CellConnections) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_route_proto_msgTypes[20]
+	mi := &file_cellshift_v1_route_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1390,7 @@ func (x *CellConnections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellConnections.ProtoReflect.Descriptor instead.
 func (*CellConnections) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_v1_route_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CellConnections) GetLimit() int32 {
@@ -1494,17 +1548,23 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\n" +
 	"CellsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
-	"\x05value\x18\x02 \x01(\v2\x1e.cellshift.v1.ConnectionReportR\x05value:\x028\x01\"\xf0\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.cellshift.v1.ConnectionReportR\x05value:\x028\x01\"\xb4\x03\n" +
 	"\x13RenewSharesResponse\x12E\n" +
 	"\x06shares\x18\x01 \x03(\v2-.cellshift.v1.RenewSharesResponse.SharesEntryR\x06shares\x12!\n" +
 	"\frouter_count\x18\x02 \x01(\x05R\vrouterCount\x12X\n" +
-	"\rcode_versions\x18\x03 \x03(\v23.cellshift.v1.RenewSharesResponse.CodeVersionsEntryR\fcodeVersions\x1a9\n" +
+	"\rcode_versions\x18\x03 \x03(\v23.cellshift.v1.RenewSharesResponse.CodeVersionsEntryR\fcodeVersions\x12B\n" +
+	"\x0etype_overrides\x18\x04 \x01(\v2\x1b.cellshift.v1.TypeOverridesR\rtypeOverrides\x1a9\n" +
 	"\vSharesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1aZ\n" +
 	"\x11CodeVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.cellshift.v1.CodeVersionR\x05value:\x028\x01\"8\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.cellshift.v1.CodeVersionR\x05value:\x028\x01\"\x8f\x01\n" +
+	"\rTypeOverrides\x12B\n" +
+	"\anumbers\x18\x01 \x03(\v2(.cellshift.v1.TypeOverrides.NumbersEntryR\anumbers\x1a:\n" +
+	"\fNumbersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\"8\n" +
 	"\vCodeVersion\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x10R\x04hash\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\xc2\x02\n" +
@@ -1538,7 +1598,7 @@ func file_cellshift_v1_route_proto_rawDescGZIP() []byte {
 	return file_cellshift_v1_route_proto_rawDescData
 }
 
-var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_cellshift_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_cellshift_v1_route_proto_goTypes = []any{
 	(*Route)(nil),                 // 0: cellshift.v1.Route
 	(*CacheWarming)(nil),          // 1: cellshift.v1.CacheWarming
@@ -1559,11 +1619,13 @@ var file_cellshift_v1_route_proto_goTypes = []any{
 	(*ConnectionReport)(nil),      // 16: cellshift.v1.ConnectionReport
 	(*RenewSharesRequest)(nil),    // 17: cellshift.v1.RenewSharesRequest
 	(*RenewSharesResponse)(nil),   // 18: cellshift.v1.RenewSharesResponse
-	(*CodeVersion)(nil),           // 19: cellshift.v1.CodeVersion
-	(*CellConnections)(nil),       // 20: cellshift.v1.CellConnections
-	nil,                           // 21: cellshift.v1.RenewSharesRequest.CellsEntry
-	nil,                           // 22: cellshift.v1.RenewSharesResponse.SharesEntry
-	nil,                           // 23: cellshift.v1.RenewSharesResponse.CodeVersionsEntry
+	(*TypeOverrides)(nil),         // 19: cellshift.v1.TypeOverrides
+	(*CodeVersion)(nil),           // 20: cellshift.v1.CodeVersion
+	(*CellConnections)(nil),       // 21: cellshift.v1.CellConnections
+	nil,                           // 22: cellshift.v1.RenewSharesRequest.CellsEntry
+	nil,                           // 23: cellshift.v1.RenewSharesResponse.SharesEntry
+	nil,                           // 24: cellshift.v1.RenewSharesResponse.CodeVersionsEntry
+	nil,                           // 25: cellshift.v1.TypeOverrides.NumbersEntry
 }
 var file_cellshift_v1_route_proto_depIdxs = []int32{
 	2,  // 0: cellshift.v1.Route.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
@@ -1578,26 +1640,28 @@ var file_cellshift_v1_route_proto_depIdxs = []int32{
 	12, // 9: cellshift.v1.CellLatency.observed:type_name -> cellshift.v1.RequestLatency
 	12, // 10: cellshift.v1.CellLatency.baseline:type_name -> cellshift.v1.RequestLatency
 	13, // 11: cellshift.v1.ReportLatencyRequest.cells:type_name -> cellshift.v1.CellLatency
-	21, // 12: cellshift.v1.RenewSharesRequest.cells:type_name -> cellshift.v1.RenewSharesRequest.CellsEntry
-	22, // 13: cellshift.v1.RenewSharesResponse.shares:type_name -> cellshift.v1.RenewSharesResponse.SharesEntry
-	23, // 14: cellshift.v1.RenewSharesResponse.code_versions:type_name -> cellshift.v1.RenewSharesResponse.CodeVersionsEntry
-	16, // 15: cellshift.v1.RenewSharesRequest.CellsEntry.value:type_name -> cellshift.v1.ConnectionReport
-	19, // 16: cellshift.v1.RenewSharesResponse.CodeVersionsEntry.value:type_name -> cellshift.v1.CodeVersion
-	4,  // 17: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
-	6,  // 18: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
-	9,  // 19: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
-	14, // 20: cellshift.v1.RouteService.ReportLatency:input_type -> cellshift.v1.ReportLatencyRequest
-	17, // 21: cellshift.v1.RouteService.RenewShares:input_type -> cellshift.v1.RenewSharesRequest
-	5,  // 22: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
-	7,  // 23: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
-	10, // 24: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
-	15, // 25: cellshift.v1.RouteService.ReportLatency:output_type -> cellshift.v1.ReportLatencyResponse
-	18, // 26: cellshift.v1.RouteService.RenewShares:output_type -> cellshift.v1.RenewSharesResponse
-	22, // [22:27] is the sub-list for method output_type
-	17, // [17:22] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 12: cellshift.v1.RenewSharesRequest.cells:type_name -> cellshift.v1.RenewSharesRequest.CellsEntry
+	23, // 13: cellshift.v1.RenewSharesResponse.shares:type_name -> cellshift.v1.RenewSharesResponse.SharesEntry
+	24, // 14: cellshift.v1.RenewSharesResponse.code_versions:type_name -> cellshift.v1.RenewSharesResponse.CodeVersionsEntry
+	19, // 15: cellshift.v1.RenewSharesResponse.type_overrides:type_name -> cellshift.v1.TypeOverrides
+	25, // 16: cellshift.v1.TypeOverrides.numbers:type_name -> cellshift.v1.TypeOverrides.NumbersEntry
+	16, // 17: cellshift.v1.RenewSharesRequest.CellsEntry.value:type_name -> cellshift.v1.ConnectionReport
+	20, // 18: cellshift.v1.RenewSharesResponse.CodeVersionsEntry.value:type_name -> cellshift.v1.CodeVersion
+	4,  // 19: cellshift.v1.RouteService.GetRoute:input_type -> cellshift.v1.GetRouteRequest
+	6,  // 20: cellshift.v1.RouteService.WatchRoutes:input_type -> cellshift.v1.WatchRoutesRequest
+	9,  // 21: cellshift.v1.RouteService.ReportLogins:input_type -> cellshift.v1.ReportLoginsRequest
+	14, // 22: cellshift.v1.RouteService.ReportLatency:input_type -> cellshift.v1.ReportLatencyRequest
+	17, // 23: cellshift.v1.RouteService.RenewShares:input_type -> cellshift.v1.RenewSharesRequest
+	5,  // 24: cellshift.v1.RouteService.GetRoute:output_type -> cellshift.v1.GetRouteResponse
+	7,  // 25: cellshift.v1.RouteService.WatchRoutes:output_type -> cellshift.v1.WatchRoutesResponse
+	10, // 26: cellshift.v1.RouteService.ReportLogins:output_type -> cellshift.v1.ReportLoginsResponse
+	15, // 27: cellshift.v1.RouteService.ReportLatency:output_type -> cellshift.v1.ReportLatencyResponse
+	18, // 28: cellshift.v1.RouteService.RenewShares:output_type -> cellshift.v1.RenewSharesResponse
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_route_proto_init() }
@@ -1611,7 +1675,7 @@ func file_cellshift_v1_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_route_proto_rawDesc), len(file_cellshift_v1_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

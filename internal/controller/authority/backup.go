@@ -43,6 +43,7 @@ func (s *Store) ReadBackup(ctx context.Context) (*authorityv1.Backup, error) {
 	backup.Tenancy = readValues(ctx, s.Tenancy.table, revision, &failures)[""]
 	backup.Ledger = readValues(ctx, s.Ledger.table, revision, &failures)[""]
 	backup.Settings = readValues(ctx, s.Settings.table, revision, &failures)[""]
+	backup.TypeOverrides = readValues(ctx, s.TypeOverrides.table, revision, &failures)[""]
 	return backup, errors.Join(failures...)
 }
 
@@ -64,6 +65,7 @@ func (s *Store) WriteBackup(ctx context.Context, backup *authorityv1.Backup, ori
 		s.Tenancy.Put(ctx, backup.GetTenancy()),
 		s.Ledger.Put(ctx, backup.GetLedger()),
 		s.Settings.Put(ctx, backup.GetSettings()),
+		s.TypeOverrides.Put(ctx, backup.GetTypeOverrides()),
 		writeValues(ctx, s.AuditEvents, backup.GetAuditEvents(), nil),
 		writeValues(ctx, s.EarlierMoves, backup.GetEarlierMoves(), nil),
 		s.Synchronize(ctx), // The events need the webhook's URL in the mirror.

@@ -71,6 +71,8 @@ type Store struct {
 	Coordinator Singleton[*authorityv1.Coordinator]
 	FleetStatus Singleton[*authorityv1.FleetStatus]
 	CommitMark  Singleton[*authorityv1.CommitMark]
+	// TypeOverrides only grows.
+	TypeOverrides Singleton[*cellshiftv1.TypeOverrides]
 
 	backend  Backend
 	identity Singleton[*authorityv1.Identity]
@@ -110,6 +112,7 @@ func Open(ctx context.Context, backend Backend) (*Store, error) {
 	s.Coordinator = newSingleton[*authorityv1.Coordinator](s, "coordinator")
 	s.FleetStatus = newSingleton[*authorityv1.FleetStatus](s, "fleet-status")
 	s.CommitMark = newSingleton[*authorityv1.CommitMark](s, "commit-mark")
+	s.TypeOverrides = newSingleton[*cellshiftv1.TypeOverrides](s, "type-overrides")
 	s.identity = newSingleton[*authorityv1.Identity](s, "identity")
 	s.availability.Store(&availability{})
 

@@ -37,7 +37,7 @@ func (m *monitor) sampleConnections(ctx context.Context, s session) error {
 	if err != nil {
 		return err
 	}
-	codeVersion, err := pg.ReadCodeVersion(ctx, s)
+	codeVersion, err := m.sampleCode(ctx, s)
 	summary := m.fleet.Shares.RecordUsage(domain.CellName(m.name), usage, codeVersion, start)
 	m.updateStatus(func(status *authorityv1.CellStatus) { status.Connections = summary })
 	return err

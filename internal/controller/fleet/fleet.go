@@ -48,6 +48,7 @@ type Fleet struct {
 	globalHome       atomic.Pointer[parsedHome]
 	// hasTriggerWrites is true if a monitor has seen unresolved writes since runTriggerWriteLoop last compared them.
 	hasTriggerWrites atomic.Bool
+	typeSamples      typeSamples
 
 	mutex     sync.Mutex
 	estimates map[string]cachedEstimates

@@ -19,6 +19,7 @@ import (
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/typenumber"
 )
 
 const (
@@ -70,6 +71,8 @@ type shareClient struct {
 	hosts        map[hostKey]*host
 	grants       map[domain.CellName]grant
 	codeVersions map[domain.CellName]*atomic.Pointer[codeVersion]
+	// typeOverrides is replaced only when its content changes.
+	typeOverrides atomic.Pointer[typenumber.Overrides]
 	// isUnlimited means that the last answer was a refusal to take part.
 	isUnlimited bool
 	answerTime  time.Time
@@ -220,6 +223,9 @@ func (c *shareClient) renewShares(ctx context.Context, coordinator cellshiftv1co
 		reports, start := c.listReports(), time.Now()
 		recordMetrics(reports)
 		response, err := call(ctx, renewalTimeout, &cellshiftv1.RenewSharesRequest{Cells: reports})
+		if err == nil {
+			c.recordTypeOverrides(response.GetTypeOverrides().GetNumbers())
+		}
 		c.recordCodeVersions(response.GetCodeVersions(), start)
 		hasDecreased, isConnected := c.applyAnswer(response, err, areRoutesCurrent()), c.isConnected()
 		if !isConnected && !hasFailed && ctx.Err() == nil {

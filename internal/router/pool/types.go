@@ -1,36 +1,20 @@
 package pool
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"slices"
-	"strconv"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/typenumber"
 )
 
-const (
-	// firstTypeNumber starts the range of type numbers, which ends at 2^31 because some drivers hold an OID in a signed integer.
-	firstTypeNumber = 1 << 30
-	// typeReloadTimeout bounds the wait for a reload, which can need the connection that its caller holds.
-	typeReloadTimeout = time.Second
+// typeReloadTimeout bounds the wait for a reload, which can need the connection that its caller holds.
+const typeReloadTimeout = time.Second
 
-	// typesSQL returns the fields of typeDefinition, and the server's start time.
-	typesSQL = `SET LOCAL search_path = pg_catalog; SELECT types.oid, ` + pg.TypeNameSQL + `, typtype,
-			typsend = 'array_send'::regproc AND typtype = 'b', coalesce(nullif(typbasetype, 0), ranges.rngsubtype, multiranges.rngsubtype, typelem),
-			extract(epoch FROM pg_postmaster_start_time())
-		FROM ` + pg.UserTypesSQL + ` LEFT JOIN pg_range AS ranges ON ranges.rngtypid = types.oid LEFT JOIN pg_range AS multiranges ON multiranges.rngmultitypid = types.oid`
-)
-
-// TypeNumber is an OID as clients see it. That of a user-defined type derives from its name, so it is equal on all cells and routers.
-type TypeNumber uint32
-
-// IsDerived reports whether n is in the range of the numbers that derive from names.
-func (n TypeNumber) IsDerived() bool { return n/firstTypeNumber == 1 }
+// TypeNumber is an OID as clients see it.
+type TypeNumber = typenumber.Number
 
 // Type describes a user-defined type. Its Number is 0 if the type is unknown.
 type Type struct {
@@ -42,11 +26,11 @@ type Type struct {
 
 // TypeSnapshot has the committed user-defined types of a cell, except temporary ones. It is immutable.
 type TypeSnapshot struct {
-	// ServerStart identifies the run of the server, during which an OID keeps its meaning.
-	ServerStart string
-	Types       map[uint32]Type
-	OIDs        map[TypeNumber]uint32
-	digest      string
+	typeSample
+	Types map[uint32]Type
+	OIDs  map[TypeNumber]uint32
+	// overrides are the coordinator's, or nil before its first answer.
+	overrides *typenumber.Overrides
 }
 
 // TypeCatalog keeps the TypeSnapshot of a cell. StateCatalog.Refresh updates it.
@@ -64,8 +48,25 @@ type typeReload struct {
 	deadline time.Time
 }
 
-// GetSnapshot returns nil if the types have never been read.
-func (c *TypeCatalog) GetSnapshot() *TypeSnapshot { return c.snapshot.Load() }
+// GetSnapshot returns nil if the types have never been read. It applies the coordinator's latest overrides.
+func (c *TypeCatalog) GetSnapshot() *TypeSnapshot {
+	snapshot := c.snapshot.Load()
+	if snapshot == nil {
+		return nil
+	}
+	version := c.group.codeVersion.Load()
+	overrides := c.group.shares.typeOverrides.Load()
+	isSampled := len(snapshot.provisionalOverrides) > 0 && version != nil && version.sampleTime.After(snapshot.readTime)
+	if !isSampled && overrides == snapshot.overrides {
+		return snapshot
+	}
+	sample := snapshot.typeSample
+	if isSampled {
+		sample.provisionalOverrides = nil
+	}
+	c.snapshot.CompareAndSwap(snapshot, newTypeSnapshot(sample, overrides))
+	return c.snapshot.Load()
+}
 
 // Preload reads the types if they have never been read.
 func (c *TypeCatalog) Preload() {
@@ -108,71 +109,55 @@ func (c *TypeCatalog) updateSnapshot(digest string) error {
 	if previous := c.snapshot.Load(); previous != nil && previous.digest == digest {
 		return nil
 	}
-	rows, err := c.group.QueryPrimary(typesSQL)
+	rows, err := c.group.QueryPrimary("SET LOCAL search_path = pg_catalog; " + typenumber.CatalogSQL)
 	if err != nil {
 		return err
 	}
-	definitions, serverStart := make(map[uint32]typeDefinition, len(rows)), ""
-	for _, row := range rows {
-		definitions[parseOID(row[0])], serverStart = typeDefinition{name: row[1], kind: row[2], isArray: row[3] == "t", innerOID: parseOID(row[4])}, row[5]
+	sample := typeSample{Catalog: typenumber.ParseCatalog(rows), digest: digest, readTime: time.Now()}
+	if previous := c.GetSnapshot(); previous != nil {
+		sample.provisionalOverrides = typenumber.Overrides{}
+		maps.Copy(sample.provisionalOverrides, previous.provisionalOverrides)
+		maps.Copy(sample.provisionalOverrides, sample.FindOverrides(previous.Catalog, nil, previous.mergeOverrides()))
 	}
-	snapshot := newTypeSnapshot(definitions)
-	snapshot.ServerStart, snapshot.digest = serverStart, digest
-	c.snapshot.Store(snapshot)
+	c.snapshot.Store(newTypeSnapshot(sample, c.group.shares.typeOverrides.Load()))
 	return nil
 }
 
-type typeDefinition struct {
-	// name is qualified, and kind is pg_type.typtype.
-	name, kind string
-	isArray    bool
-	// innerOID is an array's element, a domain's base, a range's subtype, or 0.
-	innerOID uint32
+// typeSample is one read of a cell's types.
+type typeSample struct {
+	typenumber.Catalog
+	digest   string
+	readTime time.Time
+	// provisionalOverrides are for the renames that this router has seen. They apply until the coordinator has sampled the cell after readTime.
+	provisionalOverrides typenumber.Overrides
 }
 
-// newTypeSnapshot numbers the types. Clients cache the numbers across upgrades of the routers, so the derivation must not change.
-func newTypeSnapshot(definitions map[uint32]typeDefinition) *TypeSnapshot {
-	type candidate struct {
-		oid uint32
-		key string
-	}
-	candidates := make([]candidate, 0, len(definitions))
-	for oid := range definitions {
-		candidates = append(candidates, candidate{oid, formatTypeKey(definitions, oid)})
-	}
-	slices.SortFunc(candidates, func(first, second candidate) int { return cmp.Compare(first.key, second.key) })
-	snapshot := &TypeSnapshot{Types: make(map[uint32]Type, len(definitions)), OIDs: make(map[TypeNumber]uint32, len(definitions))}
-	for _, next := range candidates {
-		definition := definitions[next.oid]
-		numbered := Type{IsArray: definition.isArray, IsComposite: definition.kind == "c"}
-		for digest := sha256.Sum256([]byte(next.key)); numbered.Number == 0 || snapshot.OIDs[numbered.Number] != 0; digest = sha256.Sum256(digest[:]) {
-			numbered.Number = TypeNumber(firstTypeNumber + binary.BigEndian.Uint32(digest[:])%firstTypeNumber)
+func newTypeSnapshot(sample typeSample, overrides *typenumber.Overrides) *TypeSnapshot {
+	snapshot := &TypeSnapshot{typeSample: sample, overrides: overrides, Types: map[uint32]Type{}, OIDs: map[TypeNumber]uint32{}}
+	for oid, number := range sample.AssignNumbers(snapshot.mergeOverrides()) {
+		definition := sample.Definitions[oid]
+		numbered := Type{Number: number, IsArray: definition.IsArray, IsComposite: definition.Kind == "c"}
+		if definition.Kind == "d" {
+			numbered.BaseOID = definition.InnerOID
 		}
-		if definition.kind == "d" {
-			numbered.BaseOID = definition.innerOID
-		}
-		snapshot.Types[next.oid], snapshot.OIDs[numbered.Number] = numbered, next.oid
+		snapshot.Types[oid], snapshot.OIDs[number] = numbered, oid
 	}
 	return snapshot
 }
 
-// formatTypeKey identifies a type on every cell. It includes what decides the binary format, because drivers cache a codec by number.
-// It omits the name of an array, which depends on the cell's history. The keys of composite types sort last, so that
-// a new table whose hash collides does not take the number of an enum.
-func formatTypeKey(definitions map[uint32]typeDefinition, oid uint32) string {
-	switch definition, isUserDefined := definitions[oid]; {
-	case !isUserDefined:
-		return strconv.FormatUint(uint64(oid), 10)
-	case definition.isArray:
-		return formatTypeKey(definitions, definition.innerOID) + "[]"
-	case definition.kind == "c":
-		return "~" + definition.name
-	default:
-		return definition.kind + " " + definition.name + " " + formatTypeKey(definitions, definition.innerOID)
+func (s *TypeSnapshot) mergeOverrides() typenumber.Overrides {
+	merged := typenumber.Overrides{}
+	if s.overrides != nil {
+		maps.Copy(merged, *s.overrides)
 	}
+	maps.Copy(merged, s.provisionalOverrides)
+	return merged
 }
 
-func parseOID(text string) uint32 {
-	oid, _ := strconv.ParseUint(text, 10, 32) // The server prints an oid in decimal.
-	return uint32(oid)
+// recordTypeOverrides applies an answer of the coordinator. It must precede recordCodeVersions, which ends provisional overrides.
+func (c *shareClient) recordTypeOverrides(encoded map[uint64]uint32) {
+	overrides := typenumber.DecodeOverrides(encoded)
+	if previous := c.typeOverrides.Load(); previous == nil || !maps.Equal(*previous, overrides) {
+		c.typeOverrides.Store(&overrides)
+	}
 }

@@ -5,23 +5,29 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/typenumber"
 )
 
+func parseTypeSnapshot(rows [][]string) *TypeSnapshot {
+	return newTypeSnapshot(typeSample{Catalog: typenumber.ParseCatalog(rows)}, nil)
+}
+
 func TestTypeNumberDependsOnlyOnNameAndFormat(t *testing.T) {
-	types := newTypeSnapshot(map[uint32]typeDefinition{
-		20000: {name: "public.mood", kind: "e"},
-		20001: {name: "public.__mood", kind: "b", isArray: true, innerOID: 20000},
-		20002: {name: "public.amount", kind: "d", innerOID: 23},
-		20003: {name: "public.item", kind: "c"},
+	types := parseTypeSnapshot([][]string{
+		{"20000", "public.mood", "e", "false", "0", "false", ""},
+		{"20001", "public.__mood", "b", "true", "20000", "false", ""},
+		{"20002", "public.amount", "d", "false", "23", "false", ""},
+		{"20003", "public.item", "c", "false", "0", "true", ""},
 	}).Types
 	// Running applications have cached these.
 	require.Equal(t, []TypeNumber{1355521539, 1612338007, 1831430368, 2145010896}, []TypeNumber{types[20000].Number, types[20001].Number, types[20002].Number, types[20003].Number})
 }
 
 func TestTypesWithCollidingHashesGetDistinctNumbers(t *testing.T) {
-	definitions := map[uint32]typeDefinition{}
-	for index := range uint32(100000) {
-		definitions[20000+index] = typeDefinition{name: fmt.Sprint("public.table_", index), kind: "c"}
+	var rows [][]string
+	for index := range 100000 {
+		rows = append(rows, []string{fmt.Sprint(20000 + index), fmt.Sprint("public.table_", index), "c", "false", "0", "true", ""})
 	}
-	require.Len(t, newTypeSnapshot(definitions).OIDs, len(definitions))
+	require.Len(t, parseTypeSnapshot(rows).OIDs, len(rows))
 }

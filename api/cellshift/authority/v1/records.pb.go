@@ -2093,6 +2093,7 @@ type Backup struct {
 	Settings      *v1.Settings              `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	AuditEvents   map[string]*v1.AuditEvent `protobuf:"bytes,7,rep,name=audit_events,json=auditEvents,proto3" json:"audit_events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	EarlierMoves  map[string]*v1.Move       `protobuf:"bytes,8,rep,name=earlier_moves,json=earlierMoves,proto3" json:"earlier_moves,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	TypeOverrides *v1.TypeOverrides         `protobuf:"bytes,9,opt,name=type_overrides,json=typeOverrides,proto3" json:"type_overrides,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2179,6 +2180,13 @@ func (x *Backup) GetAuditEvents() map[string]*v1.AuditEvent {
 func (x *Backup) GetEarlierMoves() map[string]*v1.Move {
 	if x != nil {
 		return x.EarlierMoves
+	}
+	return nil
+}
+
+func (x *Backup) GetTypeOverrides() *v1.TypeOverrides {
+	if x != nil {
+		return x.TypeOverrides
 	}
 	return nil
 }
@@ -2369,7 +2377,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x04time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05index\x18\t \x01(\x03R\x05index\"%\n" +
 	"\tWatermark\x12\x18\n" +
-	"\acounter\x18\x01 \x01(\x03R\acounter\"\xef\x06\n" +
+	"\acounter\x18\x01 \x01(\x03R\acounter\"\xb3\a\n" +
 	"\x06Backup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x05R\rformatVersion\x12E\n" +
 	"\atenants\x18\x02 \x03(\v2+.cellshift.authority.v1.Backup.TenantsEntryR\atenants\x12?\n" +
@@ -2378,7 +2386,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x06ledger\x18\x05 \x01(\v2 .cellshift.authority.v1.DocumentR\x06ledger\x122\n" +
 	"\bsettings\x18\x06 \x01(\v2\x16.cellshift.v1.SettingsR\bsettings\x12R\n" +
 	"\faudit_events\x18\a \x03(\v2/.cellshift.authority.v1.Backup.AuditEventsEntryR\vauditEvents\x12U\n" +
-	"\rearlier_moves\x18\b \x03(\v20.cellshift.authority.v1.Backup.EarlierMovesEntryR\fearlierMoves\x1aZ\n" +
+	"\rearlier_moves\x18\b \x03(\v20.cellshift.authority.v1.Backup.EarlierMovesEntryR\fearlierMoves\x12B\n" +
+	"\x0etype_overrides\x18\t \x01(\v2\x1b.cellshift.v1.TypeOverridesR\rtypeOverrides\x1aZ\n" +
 	"\fTenantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.cellshift.authority.v1.TenantR\x05value:\x028\x01\x1aV\n" +
@@ -2477,7 +2486,8 @@ var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(*v1.CellConnections)(nil),     // 49: cellshift.v1.CellConnections
 	(*v1.GlobalTablesStatus)(nil),  // 50: cellshift.v1.GlobalTablesStatus
 	(*v1.Settings)(nil),            // 51: cellshift.v1.Settings
-	(*v1.AuditEvent)(nil),          // 52: cellshift.v1.AuditEvent
+	(*v1.TypeOverrides)(nil),       // 52: cellshift.v1.TypeOverrides
+	(*v1.AuditEvent)(nil),          // 53: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
 	35, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
@@ -2519,18 +2529,19 @@ var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
 	51, // 36: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
 	33, // 37: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
 	34, // 38: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	16, // 39: cellshift.authority.v1.CellShares.RoutersEntry.value:type_name -> cellshift.authority.v1.RouterShare
-	23, // 40: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
-	22, // 41: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 42: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	10, // 43: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	52, // 44: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	35, // 45: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	52, // 39: cellshift.authority.v1.Backup.type_overrides:type_name -> cellshift.v1.TypeOverrides
+	16, // 40: cellshift.authority.v1.CellShares.RoutersEntry.value:type_name -> cellshift.authority.v1.RouterShare
+	23, // 41: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
+	22, // 42: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 43: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	10, // 44: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	53, // 45: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	35, // 46: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }
