@@ -200,7 +200,7 @@ func (r responseReader) handleResult(current *expectation, message wire.Message)
 			r.recordColumns(current, message)
 		}
 		if current.prepared != nil {
-			current.statement.recordDescription(current.prepared, message)
+			current.statement.recordDescription(current.prepared, message, &r.types)
 		} else if source == originClient {
 			r.types.translateDescription(message)
 		}

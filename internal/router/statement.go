@@ -172,7 +172,7 @@ func (tr *translator) ensurePrepared(target *statement) error {
 	}
 	prepared := tr.backend.FindPrepared(target.Name)
 	hasOtherSettings := target.settings != nil && (target.settings.Scope != tr.settings.current.Scope || tr.hasUnrecordedSettings())
-	if prepared != nil && (prepared.Source == &target.Statement || !prepared.IsExclusive && prepared.Signature != 0 && prepared.Signature == target.Signature) {
+	if prepared != nil && prepared.CanServe(&target.Statement) {
 		if hasOtherSettings && target.dependsOnSettings {
 			// After an invalidation, Bind converts the constants again.
 			prepared.Source, prepared.IsExclusive = &target.Statement, true
@@ -199,8 +199,8 @@ func (tr *translator) ensurePrepared(target *statement) error {
 }
 
 // recordDescription handles a response to the Describe that follows each named Parse.
-func (c *statement) recordDescription(prepared *pool.Prepared, description wire.Message) {
-	prepared.Signature = prepared.Signature.Extend(description)
+func (c *statement) recordDescription(prepared *pool.Prepared, description wire.Message, types *typeTranslator) {
+	prepared.Signature = prepared.Signature.Extend(description, types.translateForClient)
 	switch {
 	case c.Signature != 0:
 	case description.GetType() != wire.ParameterDescription:

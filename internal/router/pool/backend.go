@@ -214,7 +214,7 @@ func (b *Backend) readUntilReady(described *Prepared) (rows [][]string, failure 
 			rows = append(rows, row)
 		case wire.ParameterDescription, wire.RowDescription, wire.NoData:
 			if described != nil {
-				described.Signature = described.Signature.Extend(message)
+				described.Signature = described.Signature.Extend(message, b.GetGroup().Types.findNumber)
 			}
 		case wire.ParameterStatus:
 			b.RecordParameter(message)

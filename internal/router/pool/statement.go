@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -27,7 +28,12 @@ type Statement struct {
 	ParameterTypes []uint32
 	// Signature is that of the first description, which is the one that the client relies on.
 	Signature wire.Signature
+	// parseCount is the value of the variable of that name when the statement got its name.
+	parseCount uint64
 }
+
+// parseCount orders the Parse messages of all backends.
+var parseCount atomic.Uint64
 
 // StatementPrefix begins the name of every statement on a backend.
 const StatementPrefix = "cellshift_"
@@ -51,6 +57,7 @@ func (s *Statement) AssignName(scope string) {
 		content = binary.BigEndian.AppendUint32(content, typeOID)
 	}
 	digest := sha256.Sum256(content)
+	s.parseCount = parseCount.Load()
 	s.Name = StatementPrefix + base64.RawURLEncoding.EncodeToString(digest[:15])
 }
 
@@ -64,6 +71,14 @@ type Prepared struct {
 	IsExclusive bool
 	lastUse     uint64
 	size        int
+	// parseCount includes the instance's own Parse.
+	parseCount uint64
+}
+
+// CanServe reports whether the instance can stand for statement, which has its name. One that is older than statement cannot:
+// it can precede a migration, and keeps the types of its parameters and the values of its enum constants.
+func (p *Prepared) CanServe(statement *Statement) bool {
+	return p.Source == statement || !p.IsExclusive && p.parseCount > statement.parseCount && p.Signature != 0 && p.Signature == statement.Signature
 }
 
 // FindPrepared returns the instance with the given name, or nil.
@@ -81,7 +96,7 @@ func (b *Backend) AppendPrepare(statement *Statement, sql string, parameterTypes
 	b.Output = wire.AppendTargeted(b.Output, wire.Close, wire.TargetStatement, statement.Name)
 	b.Output = wire.AppendParse(b.Output, statement.Name, sql, parameterTypes)
 	b.useCount++
-	prepared := &Prepared{Source: statement, lastUse: b.useCount, size: len(statement.SQL)}
+	prepared := &Prepared{Source: statement, lastUse: b.useCount, size: len(statement.SQL), parseCount: parseCount.Add(1)}
 	b.ForgetPrepared(statement.Name)
 	b.preparedSize += prepared.size
 	b.prepared[statement.Name] = prepared

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -66,6 +67,14 @@ func (c *TypeCatalog) GetSnapshot() *TypeSnapshot {
 	}
 	c.snapshot.CompareAndSwap(snapshot, newTypeSnapshot(sample, overrides))
 	return c.snapshot.Load()
+}
+
+// findNumber returns oid itself unless the snapshot has it.
+func (c *TypeCatalog) findNumber(oid uint32) uint32 {
+	if snapshot := c.GetSnapshot(); snapshot != nil {
+		return cmp.Or(uint32(snapshot.Types[oid].Number), oid)
+	}
+	return oid
 }
 
 // Preload reads the types if they have never been read.

@@ -180,14 +180,14 @@ type Signature uint64
 
 var signatureSeed = maphash.MakeSeed()
 
-// Extend returns the signature after one more response to Describe.
-func (s Signature) Extend(description Message) Signature {
+// Extend returns the signature after one more response to Describe. getTypeNumber returns the value of an OID that is equal on all cells.
+func (s Signature) Extend(description Message, getTypeNumber func(oid uint32) uint32) Signature {
 	var hash maphash.Hash
 	hash.SetSeed(signatureSeed)
 	maphash.WriteComparable(&hash, s)
 	for name, typeOID := range description.IterateTypes() {
 		_, _ = hash.Write(name) // Never fails.
-		maphash.WriteComparable(&hash, min(binary.BigEndian.Uint32(typeOID), FirstUserOID))
+		maphash.WriteComparable(&hash, getTypeNumber(binary.BigEndian.Uint32(typeOID)))
 	}
 	return Signature(hash.Sum64() | 1)
 }
