@@ -38,7 +38,7 @@ func (tr *translator) admitCalls(info *sqlscan.Statement, sql string, arguments 
 			"Name the tenant with SET, or with set_config in the statement itself."))
 	}
 	tr.transaction.effects |= effects.Flags
-	if tr.standby != nil && (effects.Flags | info.Flags).Has(sqlscan.FlagTakesAdvisoryLock) {
+	if tr.standby != nil && (effects.Flags | info.Flags).Has(sqlscan.FlagTakesAdvisoryLock|sqlscan.FlagReadsSequencePosition) {
 		return tr.refuseStandbyLock()
 	}
 	// A transaction block on a standby is READ ONLY, so the primary would refuse its write too.

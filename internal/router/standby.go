@@ -23,7 +23,7 @@ const standbyQueueTimeout = 250 * time.Millisecond
 const unconfirmedResultsMessage = "the primary did not confirm the results of a standby"
 
 // primaryFlags mark statements that need the primary, or whose effects outlive the transaction.
-const primaryFlags = sqlscan.FlagNeedsPrimary | sqlscan.FlagMayPin | sqlscan.FlagHidesSettingName | sqlscan.FlagChangesSettings
+const primaryFlags = sqlscan.FlagNeedsPrimary | sqlscan.FlagMayPin | sqlscan.FlagHidesSettingName | sqlscan.FlagChangesSettings | sqlscan.FlagReadsSequencePosition
 
 // selectStandby returns a standby for a read-only transaction or a single query, or nil for the primary.
 func (a *attacher) selectStandby(group *pool.Group, info *sqlscan.Statement) *pool.Server {
@@ -88,12 +88,13 @@ func (tr *translator) replaceStandbyResults() error {
 }
 
 // refuseStandbyLock keeps a statement that can take an advisory lock or pin its session off a standby, whose locks exclude no session of the primary.
+// It also serves a read of a sequence, whose position on a standby is up to 32 values ahead.
 func (e *exchange) refuseStandbyLock() error {
 	if e.round.isReplayable {
 		return e.scheduleRetry(retry{reason: retryOnPrimary})
 	}
 	e.avoidsStandbys = true
-	return e.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the statement can take an advisory lock or create session state, and its transaction runs on a standby"),
+	return e.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the statement can take an advisory lock, read the position of a sequence or create session state, and its transaction runs on a standby"),
 		"Retry the transaction. This session now uses the primary."))
 }
 
