@@ -2,6 +2,8 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -18,15 +20,31 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
+
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const maxLoginMessageSize = 10000
 
 var challengePattern = regexp.MustCompile(`^r=([^,]+),s=([^,]+),i=(\d+)`)
 
-// ConfigureLogin makes config log in as the user, with its current secret.
-func (u *User) ConfigureLogin(config *pgconn.Config) {
-	config.User, config.Password = u.Name, u.getPassword()
+// OpenConnection logs in as the user. If the cell rejects the current secret, it tries the previous one, which a cell has until its role is altered.
+func (u *User) OpenConnection(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
+	var firstRefusal error
+	for _, password := range u.getPasswords() {
+		attempt := config.Copy()
+		u.configureLogin(attempt, password)
+		conn, err := pgconn.ConnectConfig(ctx, attempt)
+		if !pg.HasCode(err, pgerrcode.InvalidPassword) {
+			return conn, err
+		}
+		firstRefusal = cmp.Or(firstRefusal, err)
+	}
+	return nil, firstRefusal
+}
+
+func (u *User) configureLogin(config *pgconn.Config, password string) {
+	config.User, config.Password = u.Name, password
 	if config.Password != "" {
 		return
 	}

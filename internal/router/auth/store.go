@@ -28,8 +28,8 @@ type User struct {
 	Name string
 
 	mutex sync.Mutex
-	// password is empty if the users file has a verifier.
-	password string
+	// passwords has the current password, and then the one before it, if any. An empty one stands for a verifier in the users file.
+	passwords []string
 	// keys has the keys of each verifier with which a client has logged in. A cell's salt selects
 	// one, so the cells need not change a password at the same time.
 	keys map[scram.KeyFactors]keyPair
@@ -121,13 +121,15 @@ func (s *Store) findUser(name string) (*User, scram.StoredCredentials) {
 func (u *User) setPassword(password string) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.password = password
+	if len(u.passwords) == 0 || u.passwords[0] != password {
+		u.passwords = append([]string{password}, u.passwords[:min(1, len(u.passwords))]...)
+	}
 }
 
-func (u *User) getPassword() string {
+func (u *User) getPasswords() []string {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	return u.password
+	return u.passwords
 }
 
 func (u *User) addKeys(factors scram.KeyFactors, keys keyPair) {

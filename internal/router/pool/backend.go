@@ -97,7 +97,6 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 		return nil, fmt.Errorf("configure connection to %s: %w", target.host, err)
 	}
 	config.Database, config.DialFunc = target.database, dialBackendSocket
-	target.user.ConfigureLogin(config)
 	// PGOPTIONS, PGTZ and PGTARGETSESSIONATTRS of the router's environment must not reach its clients.
 	config.RuntimeParams, config.ValidateConnect = pg.GetKeepaliveSettings(), nil
 	config.RuntimeParams["application_name"] = query.Get("application_name")
@@ -107,7 +106,7 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	config.RuntimeParams["client_connection_check_interval"] = "500ms"
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	conn, err := pgconn.ConnectConfig(ctx, config)
+	conn, err := target.user.OpenConnection(ctx, config)
 	if err != nil {
 		return nil, err
 	}
