@@ -126,6 +126,8 @@ type round struct {
 	// columns are those of the rows that the client is receiving, or nil if none needs translation.
 	columns    *resultColumns
 	binaryCopy binaryCopy
+	// typeRows is the incomplete result of readUncommittedTypes.
+	typeRows [][]string
 	// deferredTag is a CommandComplete that the client gets with the next ReadyForQuery, unless an error precedes that.
 	deferredTag wire.Message
 	// undoLength is the length of the undo log before the message that is being translated.

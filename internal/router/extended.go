@@ -127,6 +127,7 @@ func (tr *translator) translateBind(message wire.Message) error {
 	if err := tr.checkCancellation(bound.info.Kind); err != nil {
 		return err
 	}
+	tr.readUncommittedTypes(bound.info)
 	tr.attacher.sampleRead(bound.info, bound.SQL, bound.ParameterTypes, arguments)
 	if bound.catalogQuery != nil {
 		arguments = tr.types.translateArguments(arguments)

@@ -123,6 +123,7 @@ func (tr *translator) forwardQuery(message wire.Message, info *sqlscan.Statement
 	if err := tr.checkCancellation(info.Kind); err != nil {
 		return err
 	}
+	tr.readUncommittedTypes(info)
 	tr.attacher.sampleRead(info, sql, nil, noArguments)
 	tr.recordExecution(info, sql)
 	tr.backend.Unnamed = nil

@@ -34,6 +34,7 @@ const (
 	originReplayProbe
 	originTenantCheck
 	originCopyDescription
+	originTypeCatalog
 	// originHandOver stands for all the statements of a hand-over.
 	originHandOver
 )
@@ -182,8 +183,12 @@ func (r responseReader) canStreamMessage(current *expectation, messageType byte)
 // handleResult reports whether message is the last response to current.
 func (r responseReader) handleResult(current *expectation, message wire.Message) (isLast bool, err error) {
 	source := current.getOrigin()
-	if source == originCopyDescription {
+	switch source {
+	case originCopyDescription:
 		r.round.binaryCopy.recordResponse(&r.types, message)
+	case originTypeCatalog:
+		r.recordUncommittedTypes(message)
+	default:
 	}
 	switch message.GetType() {
 	case wire.CopyData:

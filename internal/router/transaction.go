@@ -32,6 +32,8 @@ type transaction struct {
 	hasSnapshot bool
 	// hasEndedOnStandby means that COMMIT or ROLLBACK has been translated for a standby, and leaveStandby has not run since.
 	hasEndedOnStandby bool
+	// mayHaveNewTypes means that DDL has followed the last readUncommittedTypes.
+	mayHaveNewTypes bool
 	// isStandalone means that the last statement to access data can have committed by itself.
 	isStandalone bool
 	// isAborted means that the transaction's last event was an error or a rollback.
@@ -126,6 +128,8 @@ func (tr *translator) recordProgress(info *sqlscan.Statement, sql string) {
 	case sqlscan.KindSession, sqlscan.KindSetTenant, sqlscan.KindDeallocate:
 	default:
 		t.isStarted, t.hasSnapshot = true, t.hasSnapshot || info.Kind.AccessesData()
+		// Every CREATE, ALTER and DROP has FlagMayUnpin.
+		t.mayHaveNewTypes = t.mayHaveNewTypes || info.Flags.Has(sqlscan.FlagMayUnpin)
 		t.isStandalone = info.Kind == sqlscan.KindStandalone && !t.isExplicit
 		tr.round.mayCommit = tr.round.mayCommit || !t.isExplicit
 	}

@@ -38,6 +38,8 @@ type shownNumbers struct {
 	numbers     map[uint32]pool.TypeNumber
 	// oids omits the numbers that equal their OID.
 	oids map[pool.TypeNumber]shownOID
+	// uncommittedTypes are those that only the client's transaction had at its last readUncommittedTypes.
+	uncommittedTypes map[uint32]pool.Type
 }
 
 type shownOID struct {
@@ -89,9 +91,12 @@ func (t *typeTranslator) getShownNumbers() *shownNumbers {
 	return shown
 }
 
-// findType returns the zero value for a temporary or uncommitted type.
+// findType returns the zero value for a temporary type, or an uncommitted one that readUncommittedTypes has not found.
 func (t *typeTranslator) findType(oid uint32) pool.Type {
 	found, isKnown := t.getSnapshot().Types[oid]
+	if !isKnown {
+		found, isKnown = t.getShownNumbers().uncommittedTypes[oid]
+	}
 	if isKnown || t.getShownNumbers().numbers[oid] != 0 {
 		return found
 	}

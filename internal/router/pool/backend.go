@@ -206,11 +206,7 @@ func (b *Backend) readUntilReady(described *Prepared) (rows [][]string, failure 
 		}
 		switch message.GetType() {
 		case wire.DataRow:
-			var row []string
-			for value := range wire.IterateValues(message.GetBody()) {
-				row = append(row, string(value))
-			}
-			rows = append(rows, row)
+			rows = append(rows, message.DecodeRow())
 		case wire.ParameterDescription, wire.RowDescription, wire.NoData:
 			if described != nil {
 				described.Signature = described.Signature.Extend(message, b.GetGroup().Types.findNumber)

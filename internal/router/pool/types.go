@@ -154,6 +154,11 @@ func newTypeSnapshot(sample typeSample, overrides *typenumber.Overrides) *TypeSn
 	return snapshot
 }
 
+// NumberRows returns the types in a result of typenumber.CatalogSQL, with the numbers that a later snapshot would give them.
+func (s *TypeSnapshot) NumberRows(rows [][]string) map[uint32]Type {
+	return newTypeSnapshot(typeSample{Catalog: typenumber.ParseCatalog(rows), provisionalOverrides: s.provisionalOverrides}, s.overrides).Types
+}
+
 func (s *TypeSnapshot) mergeOverrides() typenumber.Overrides {
 	merged := typenumber.Overrides{}
 	if s.overrides != nil {

@@ -76,6 +76,14 @@ func (m Message) GetBody() []byte { return m[headerSize:] }
 // UpdateLength sets the length field after the body has been appended.
 func (m Message) UpdateLength() { binary.BigEndian.PutUint32(m[1:], uint32(len(m)-1)) }
 
+// DecodeRow returns the values of a DataRow. NULL becomes the empty string.
+func (m Message) DecodeRow() (row []string) {
+	for value := range IterateValues(m.GetBody()) {
+		row = append(row, string(value))
+	}
+	return row
+}
+
 // CutMessage splits a sequence of complete frames after the first.
 func CutMessage(frames []byte) (first Message, rest []byte) {
 	size := 1 + binary.BigEndian.Uint32(frames[1:])
