@@ -23,4 +23,6 @@
 - A direct connection has only the guards that its client sends.
 - A request's first statement is not checked if it calls no function, because that would fail every long export that joins a global table. Its snapshot is too new only if the server stalls between the guard and it for the rest of the cutover.
 
-Left to try for the last: the same wait. It needs a round trip after every request.
+`documented/global-row-read-after-lock-wait-goes-back` shows the last, with a migration's lock as the stall. A direct transaction with both documented checks is refused by the second.
+
+Left to try: the same wait, which needs a round trip after every request. Or a check between `Bind` and `Execute`, which spares long exports, but has no position in a `Query` or a `COPY`.

@@ -39,9 +39,9 @@ Large binary rows with a user-defined array or a record are buffered instead of 
 | A lookup by ID returned another row. | A column named `format_type` made it a catalog query. | The name must be in the position of a relation, a function or a cast. | `column-named-format-type-returns-other-row`, `TestReadsCatalog` |
 | `pg_dump` omitted comments on types. | It runs a binary search on rows that the cell has sorted by OID. | Its session, known by its first two settings, gets the cell's OIDs. `application_name` can be overridden. | `dump-through-router-omits-comments-on-types` |
 | asyncpg stored values in the wrong attributes. | A recreated composite type kept its number, and so its cached codec. | The hash includes the attributes, so `ALTER TYPE` of one changes it too. It omits a table's columns, which change often. | `TestRecreatedCompositeTypeHasAnotherNumber` |
-| psycopg leaves an enum array's elements undecoded in a binary `COPY TO`. | `COPY` has no description. | None. Recognizing arrays by their bytes would corrupt other values: an empty one equals a `timetz` of midnight. Describing the copied columns first was not built. | Open: `binary-copy-returns-undecoded-enum-array` |
+| psycopg leaves an enum array's elements undecoded in a binary `COPY TO`. | `COPY` has no description. | [The router describes it first](bug-binary-copy-has-cell-oids.md). | `binary-copy-returns-undecoded-enum-array` |
 
-**Not fixed, and new with this design.** A renamed type has another number on new connections. An OID inside JSON, `COPY` data, or the result of an application's view or function is the cell's own.
+**Not fixed, and new with this design.** Renames are [a later fix](bug-renamed-type-changes-oid.md). An OID inside JSON, a column of `COPY`, or the result of an application's view or function is the cell's own.
 A read that names a catalog misreads an unrelated number that equals a type's: with 1,000 types, one in a million of those above 2^30.
 
 **Tests.** In `test/bugs/clients`: `pool-with-shared-type-map-misreads-enum-array`, `type-lookup-after-move-finds-other-type`, `dump-through-router-has-user-defined-types`, and `django-hstore-becomes-string` without the guide's workaround.

@@ -18,6 +18,23 @@ None began with a different row, and no equal session left different data. A ses
 **A wrong lead.** With pinning statements and a pool of 4, the fuzzer reported timeouts and different data. Its five workers each keep a pinned session while they compare the data on another connection, which can exhaust that pool, and after its timeout it read the previous response.
 With a pool of 8 there were none; the figures above use that run.
 
+## Every differing session
+
+A later run minimized each differing session, also with standby reads. Of 3,738 sessions, 2,936 were equal, 757 ended at a refused change of tenant, 4 at a 40001, and 41 differed. No row or final data differed.
+
+| Sessions | Difference |
+|---|---|
+| 22 | `DECLARE` outside a block |
+| 7 | A string that ends a failed transaction and needs another tenant |
+| 4 | A `CALL` after another statement of its pipeline |
+| 3 | A committing `CALL` after `SET cellshift.tenant` |
+| 2 | An isolation level after `SHOW cellshift.tenant` or `NOTIFY` |
+| 2 | After a failed READ ONLY transaction, `AND CHAIN` lets PostgreSQL write. The standby gives 25006. |
+| 1 | An isolation level after a `Parse` succeeds instead of failing, because the request is repeated on the primary. |
+
+A first run with standby reads also showed `transaction_read_only` as `on`, which was then left out of the comparison, and 25006 for `NOTIFY` in a READ ONLY transaction.
+`clients/guard-changes-implicit-transaction` is the expected failure for the needless errors. They need a guard outside the statement's transaction, which would not protect it.
+
 ## The timeout of `TestRandomChangesOfTenantEqualADirectConnection`
 
 It once ended at `RESET ALL` at a load average of 200. All 1,000 trials shared one deadline of 120 s. In 13 runs with the race detector at a similar load, they took 18 to 81 s, and no trial took more than 1.6 s.

@@ -1,0 +1,15 @@
+# A new client ran a prepared statement from before a migration
+
+**Found by** a tester of the clients, with asyncpg and no move.
+
+**Symptom.** After a migration and a restart of the application, 19.49 was stored as 19.00, and the label `active` as `legacy`. A replaced enum gave XX000 for good. An old client decoded `hstore` as `citext`, where PostgreSQL gives 0A000.
+
+**Cause.** Clients share a backend's instance of a statement if their descriptions are equal. PostgreSQL keeps an instance's parameter types and enum constants across DDL, and the comparison took all user-defined types for one.
+
+**Fix.** A client uses another's instance only if that was parsed after its own `Parse`. The comparison now has the types' numbers.
+
+**Rejected.** Comparing OIDs and type modifiers alone misses a renamed label. Discarding instances at a change of the catalog depends on how soon the router sees it.
+
+**Cost,** not measured. A new client's statement is parsed again on each backend that it meets, in a round trip of its own, unless a newer client has done so.
+
+**Tests.** `clients/new-client-gets-statement-prepared-before-migration`, `clients/prepared-statement-misses-type-migration`.
