@@ -138,7 +138,7 @@ func TestBinaryCopyHasTypeNumbers(t *testing.T) {
 	} {
 		for _, requests := range [][]messages{{newQuery(sql)}, {newQuery("BEGIN"), newQuery(sql)}, {newPipeline(sql, "COPY (SELECT 1) TO STDOUT")}} {
 			responses := strings.Join(recordResponses(t, conn, requests), "\n")
-			countOccurrences := func(oid []byte) int { return strings.Count(responses, " "+strings.Trim(fmt.Sprint(oid), "[]")) }
+			countOccurrences := func(oid []byte) int { return strings.Count(responses, " "+strings.Trim(fmt.Sprintf("%d", oid), "[]")) }
 			require.Equal(t, 2, countOccurrences(number), sql)
 			require.Equal(t, 1, countOccurrences(append(binary.BigEndian.AppendUint32(nil, cellOID), 0, 0, 0, 1, 0, 0, 0, 1)), sql)
 		}
