@@ -43,6 +43,9 @@ func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.Begi
 	response := &cellshiftv1.BeginMigrationResponse{Id: id}
 	err = s.waitForPausedJobs(ctx)
 	if err == nil {
+		err = s.checkCellsAdded()
+	}
+	if err == nil {
 		err = s.fleet.RevokeLapsedLeases(ctx)
 	}
 	if err == nil {
@@ -56,6 +59,17 @@ func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.Begi
 		err = errors.Join(err, s.resumeJobs(context.WithoutCancel(ctx), id, false))
 	}
 	return response, err
+}
+
+// checkCellsAdded fails if a registered cell is not ready yet, because the run would skip its tenants. An isolated cell has none before that.
+func (s operatorService) checkCellsAdded() error {
+	for name, entry := range s.store.Cells.List() {
+		if entry.Value.GetState() == authorityv1.CellState_CELL_STATE_ADDING && !entry.Value.GetIsolated() {
+			return authority.NewError(authority.ErrInvalidState,
+				"cell %s is being added, and would miss the migration: finish `cellshift cell add` for every cell, or run `cellshift cell remove`", name)
+		}
+	}
+	return nil
 }
 
 func (s operatorService) recordMigratedCells(ctx context.Context, id string, cells []*cellshiftv1.CellAddress) error {

@@ -60,6 +60,10 @@ func (t Tenant) AdmitJob(jobID, isolatedCell string) {
 	if job.GetId() != jobID || !job.GetNeedsAdmission() {
 		return
 	}
+	if err := t.checkCopyAuditOfTarget(isolatedCell); err != nil {
+		t.RejectJob(jobID, err.Error(), true)
+		return
+	}
 	job.NeedsAdmission, job.FailureCount, job.Failure = false, 0, ""
 	if isolatedCell != "" {
 		job.Target, job.Isolated, t.Move.Target = isolatedCell, true, isolatedCell
