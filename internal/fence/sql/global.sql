@@ -147,7 +147,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.get_global_cycle() RETURNS bigint
 LANGUAGE sql RETURN coalesce(pg_sequence_last_value('cellshift.global_cycle'), 0);
 
--- Replica: the caller waits for the replicator, which the deadlock detector cannot see. If the caller blocks it, the caller fails.
+-- Replica: the caller waits for the replicator, which the deadlock detector cannot see. If the caller blocks it, also through a waiting migration, the caller fails.
 -- Other sessions whose locks on rows have stopped the replica for seconds are terminated, as a standby terminates a conflicting query.
 CREATE OR REPLACE FUNCTION cellshift.unblock_global_replicator() RETURNS void
 LANGUAGE plpgsql AS $$
@@ -159,7 +159,7 @@ BEGIN
     SELECT pg_blocking_pids(pid), waitstart < clock_timestamp() - interval '2 s' AND (locktype IN ('transactionid', 'tuple') OR locktype = 'relation' AND mode = 'ExclusiveLock')
     INTO blocker_pids, terminates_blockers FROM pg_locks
     WHERE NOT granted AND pid IN (SELECT pid FROM cellshift.advisory_lock WHERE key = hashtextextended('cellshift global replicator', 4) AND granted);
-    IF pg_backend_pid() = ANY (blocker_pids) THEN
+    IF pg_backend_pid() IN (WITH RECURSIVE blockers(pid) AS (SELECT unnest(blocker_pids) UNION SELECT unnest(pg_blocking_pids(pid)) FROM blockers) TABLE blockers) THEN
         RAISE EXCEPTION 'this transaction waits for the global tables of this cell, and holds a lock that their replication needs' USING
             ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift';
     ELSIF terminates_blockers AND NOT EXISTS (TABLE cellshift.open_migration) THEN
