@@ -6,6 +6,8 @@
 
 **Cause, partly by reading.** The routers' budget leaves 20 connections to Cellshift, which held 23. The budget falls a second later.
 
-**Not attempted.** A larger reserve would take a quarter of the routers' connections on such a cell, also without a move. A fix should lower the budget when a job is admitted.
+**Tried.** Sizing the mover's pools for the reserve of 20 gave it the smallest ones, and the cells still refused 34 connections instead of 48. Its snapshots, preflight and control sessions have no bound. With free connections, Cellshift peaks at 34.
 
-**Test.** None: the tester's script is a race, so it cannot be an expected failure.
+**Not built.** A larger reserve would take a quarter of the routers' connections on such a cell, also without a move. A fix should lower the budget when a job is admitted, and start the job once the routers have confirmed that.
+
+**Test.** `test/bugs/clients/cutover-exceeds-connection-reserve.sh`, an expected failure. A refusal is a race, so it asserts the peak that causes one.
