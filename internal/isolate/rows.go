@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
@@ -169,12 +170,18 @@ func refreshViews(ctx context.Context, template *pgx.Conn, to domain.DSN) error 
 	if err != nil {
 		return err
 	}
-	for _, name := range viewNames {
+	for postponedCount := 0; len(viewNames) > 0; viewNames = viewNames[1:] {
+		name := viewNames[0]
 		// The server itself makes a refresh a security-restricted operation.
 		err := runInExpressionContext(ctx, writer, contexts, name, func() error {
 			return writer.PgConn().Exec(ctx, "REFRESH MATERIALIZED VIEW "+name).Close()
 		})
-		if err != nil {
+		switch {
+		case err == nil:
+			postponedCount = 0
+		case pg.HasCode(err, pgerrcode.ObjectNotInPrerequisiteState) && postponedCount < len(viewNames): // It reads a view that is not populated yet.
+			viewNames, postponedCount = append(viewNames, name), postponedCount+1
+		default:
 			return fmt.Errorf("refresh materialized view %s: %w", name, err)
 		}
 	}
