@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 )
 
@@ -13,4 +14,18 @@ func (run *run) settleReferences(ctx context.Context) (missing string, err error
 		return "the end of the copy audit, after which reverse replication fails: " + err.Error(), nil
 	}
 	return missing, err
+}
+
+// finishAuditWithoutRounds follows a collision that ends reverse replication. After a gap in the log every
+// difference counts as explained, so a comparison without rounds preserves all that the audit would.
+func (run *run) finishAuditWithoutRounds(ctx context.Context) error {
+	audit := run.specification.GetCopyAudit()
+	if run.copyAudit == nil || !run.GetSpecification().GetIsReverse() || !audit.GetHasLogGap() || audit.GetRestoration() != nil ||
+		audit.GetState() != cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING {
+		return nil
+	}
+	if err := run.preserveDifferingRows(ctx); err != nil {
+		return err
+	}
+	return run.reportCopyAudit(ctx)
 }

@@ -74,15 +74,20 @@ func (run *run) protectOldCopy(ctx context.Context) error {
 			return fmt.Errorf("cell %s has lost commits that the old copy has, so the copy audit starts again", run.source.Name)
 		}
 	}
+	run.Status.SetWaitingFor("a comparison of the old copy, which has writes that an owner has lost")
+	defer run.Status.SetWaitingFor("")
+	return run.runWithKeepalive(ctx, func() error { return run.preserveDifferingRows(ctx) })
+}
+
+// preserveDifferingRows compares the old copy with the owner, without rounds.
+func (run *run) preserveDifferingRows(ctx context.Context) error {
 	comparison := copyaudit.DeletionAudit{
 		Applier: run.applier, Request: run.specification.GetCopyAudit().GetRequest(),
 		Pair:        verify.Pair{Source: verify.View{Pool: run.source.Reads}, Target: verify.View{Pool: run.target.Reads}},
 		OwnerSchema: run.source.Catalog.Schema, CopySchema: run.target.Catalog.Schema, Throttle: run.throttle,
 		ListSelections: cleanup.Purge{Pool: run.target.Reads}.ListSelections,
 	}
-	run.Status.SetWaitingFor("a comparison of the old copy, which has writes that an owner has lost")
-	defer run.Status.SetWaitingFor("")
-	return run.runWithKeepalive(ctx, func() error { return comparison.PreserveRows(ctx) })
+	return comparison.PreserveRows(ctx)
 }
 
 // prepareCopyAudit sets run.copyAudit if the target is an old copy under audit. It precedes the loading of the chunks.
@@ -126,6 +131,10 @@ func (run *run) finishCopyAudit(ctx context.Context) error {
 	if err := run.compareOldCopy(ctx); err != nil {
 		return err
 	}
+	return run.reportCopyAudit(ctx)
+}
+
+func (run *run) reportCopyAudit(ctx context.Context) error {
 	result, err := run.copyAudit.ReadResult(ctx)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -95,6 +96,7 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 	}
 	defer func() { run.sourceStandbys.Close() }()
 
+	jobContext := ctx
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return run.source.WatchCatalog(ctx) })
 	group.Go(func() error { return run.target.WatchCatalog(ctx) })
@@ -142,6 +144,8 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 	case errors.Is(err, ledger.ErrViolated):
 		run.reportViolation(err)
 		run.voidLedger(ctx)
+	case transfer.IsCollision(err):
+		return cmp.Or(run.finishAuditWithoutRounds(jobContext), err)
 	}
 	return err
 }
