@@ -32,6 +32,22 @@ func (assigner Assigner) getCreatedRequestSQL(table *tenancy.Table) string {
 	})
 }
 
+// RequestCreatedRows requests the rows that the tenant has created and does not have. Their other users can have gone since the last request.
+func (assigner Assigner) RequestCreatedRows(ctx context.Context, conn *pgx.Conn) error {
+	for _, table := range ListTables(assigner.Schema) {
+		if err := assigner.requestRows(ctx, conn, assigner.getCreatedRequestSQL(table)); err != nil {
+			return fmt.Errorf("table %s: %w", table.Name, err)
+		}
+	}
+	return nil
+}
+
+// getNeighbourRowPredicate is true if another tenant of the cell has created the row called alias, and it is not assigned to the tenant.
+func (assigner Assigner) getNeighbourRowPredicate(table *tenancy.Table, alias string) string {
+	return fmt.Sprintf("(EXISTS (SELECT FROM (SELECT %s OFFSET 0) AS latest(creator) WHERE creator NOT IN ('', %s) AND cellshift.get_state(creator) IN ('active', 'exporting')) AND %s)",
+		table.GetCreatorExpression(table.GetAssignmentKey(alias), ""), pg.QuoteLiteral(assigner.Tenant), assigner.isOther(table.GetOwnerExpression(alias)))
+}
+
 // sharedRow is a node of a union-find structure.
 type sharedRow struct {
 	table *tenancy.Table
@@ -156,9 +172,9 @@ func (search *componentSearch) readNeighbours(ctx context.Context, table *tenanc
 // of a row of that table to which a reference ties it, also through descendants. One without yields the keys that another tenant uses.
 func (assigner Assigner) listNeighbourQueries(root *tenancy.Table, filter tenancy.RowFilter) []keyQuery {
 	tenant, owner := pg.QuoteLiteral(assigner.Tenant), root.GetOwnerExpression(nearAlias)
-	queries := []keyQuery{{sql: fmt.Sprintf("SELECT %s::text %s AND %s <> %s AND cellshift.get_state(%[3]s) <> 'active'",
-		root.GetAssignmentKey(nearAlias), selectRows(root, filter, nearAlias), owner, tenant)}}
-	addQuery := func(near, far *tenancy.Table, join string) {
+	queries := []keyQuery{{sql: fmt.Sprintf("SELECT %s::text %s AND (%s <> %s AND cellshift.get_state(%[3]s) <> 'active' OR %[5]s)",
+		root.GetAssignmentKey(nearAlias), selectRows(root, filter, nearAlias), owner, tenant, assigner.getNeighbourRowPredicate(root, nearAlias))}}
+	addQuery := func(near, far *tenancy.Table, join, ownerCondition string) {
 		fromSQL := fmt.Sprintf("FROM (SELECT * FROM %s AS %s WHERE %s OFFSET 0) AS %[2]s, %[4]s AS %s WHERE %s",
 			near.GetRelation(), nearAlias, near.MatchAssignedRoot(nearAlias, filter), far.GetRelation(), farAlias, join)
 		query, farKey, farOwner := keyQuery{table: far.GetAssignedRoot()}, "''", "NULL"
@@ -170,7 +186,7 @@ func (assigner Assigner) listNeighbourQueries(root *tenancy.Table, filter tenanc
 		}
 		// OFFSET keeps the planner from resolving the owner of every row of the far table.
 		query.sql = fmt.Sprintf("SELECT DISTINCT near_key, far_key FROM (SELECT %s::text, %s, %s %s OFFSET 0) AS neighbour(near_key, far_key, owner) WHERE far_key IS NOT NULL AND %s",
-			near.GetAssignedRootKey(nearAlias), farKey, farOwner, fromSQL, assigner.isOther("owner"))
+			near.GetAssignedRootKey(nearAlias), farKey, farOwner, fromSQL, ownerCondition)
 		queries = append(queries, query)
 	}
 	for _, table := range assigner.Schema.Tables {
@@ -178,12 +194,16 @@ func (assigner Assigner) listNeighbourQueries(root *tenancy.Table, filter tenanc
 			continue
 		}
 		for _, reference := range tenancy.ListBindingReferences(table.References) {
-			addQuery(table, reference.Parent, reference.GetJoinCondition(nearAlias, farAlias))
+			ownerCondition := assigner.isOther("owner")
+			if reference.Parent.GetAssignedRoot() == nil && !reference.Parent.HasAssignedAncestor() { // A built-in row is on both cells.
+				ownerCondition = "owner <> " + tenant
+			}
+			addQuery(table, reference.Parent, reference.GetJoinCondition(nearAlias, farAlias), ownerCondition)
 		}
 		// Every referrer but a descendant uses the row, also one that has no tenant or may dangle.
 		for _, reference := range table.ReferencedBy {
 			if reference.Link == nil || reference.Child.GetAssignedRoot() == nil {
-				addQuery(table, reference.Child, reference.GetJoinCondition(farAlias, nearAlias))
+				addQuery(table, reference.Child, reference.GetJoinCondition(farAlias, nearAlias), assigner.isOther("owner"))
 			}
 		}
 	}

@@ -56,6 +56,7 @@ var cutoverGates = []gate{
 	(*run).checkPolymorphicTypes,
 	(*run).checkBoundaryWrites,
 	(*run).checkNullOwners,
+	(*run).requestCreatedRows,
 	(*run).checkOpenRemovals,
 	(*run).checkReferencedRows,
 }
