@@ -22,4 +22,4 @@
 **No fix for an OID inside JSON, or from an application's view.** `to_json` gives the same bytes for the OID 20000 and for a column's default of 20000, so translation by value corrupts data.
 Translation by key misses aliases, and would break tools that join the OIDs of one document. Showing the cell's own OIDs until a move repairs this case, but breaks a pool that serves tenants of two cells. None of these was built.
 
-**Tests.** `clients/renamed-type-keeps-oid-across-move-and-restart`, `clients/django-migration-caches-uncommitted-hstore-oid`, `internal/typenumber`. `clients/type-oid-differs-in-json-and-after-rename` now fails only for JSON.
+**Tests.** `clients/renamed-type-keeps-oid-across-move-and-restart`, `clients/django-migration-caches-uncommitted-hstore-oid`, `internal/typenumber`. `clients/type-oid-differs-in-json-and-after-rename` now fails only for JSON and a row type.

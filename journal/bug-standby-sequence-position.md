@@ -8,6 +8,6 @@
 
 **Fix.** Such a read runs on the primary. **Cost:** in a transaction that has already read from a standby, it fails once with 40001.
 
-**Not fixed.** The router does not recognize `SELECT *` from a sequence, or a view of one.
+**Not fixed.** The router does not recognize `SELECT *` from a sequence, or a view of one: `clients/standby-view-returns-future-sequence-position` is open.
 
 **Test.** `clients/standby-read-returns-future-sequence-position`.

@@ -10,4 +10,8 @@ type_oid=$(run_on_router "SELECT 'mood'::regtype::oid") || exit
 expect_equal "OID inside JSON" "\"$type_oid\"" "$(run_on_router "SELECT to_json('mood'::regtype::oid)")"
 run_on_cells "ALTER TYPE mood RENAME TO temper"
 expect_equal "OID after the rename" "$type_oid" "$(run_on_router "SELECT 'temper'::regtype::oid")"
+run_on_cells "CREATE VIEW summary AS SELECT 1 AS n"
+type_oid=$(run_on_router "SELECT 'summary'::regtype::oid") || exit
+run_on_cells "ALTER VIEW summary RENAME TO report"
+expect_equal "OID of a renamed row type" "$type_oid" "$(run_on_router "SELECT 'report'::regtype::oid")"
 finish_case
