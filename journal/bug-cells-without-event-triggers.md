@@ -15,3 +15,5 @@
 **A second attempt at new tables.** `CREATE TABLE` with built-in types, and an `INSERT` into it, read no object that Cellshift could own. Their only hooks are event triggers, access methods and loaded libraries, which need a superuser, and privileges. `ALTER DEFAULT PRIVILEGES FOR ROLE app REVOKE INSERT ON TABLES FROM app` does refuse the script's insert. But it also refuses every temporary table and every migration that fills its new table, and the migration's usual `GRANT` to the application's role opens the table again. Removing the waiver would end the bug, and with it every move on a service without event triggers, which the documents promise.
 
 **Test.** `migrations/move-without-event-triggers-is-not-refused.sh` and `hide-unowned-without-event-triggers-forces-later-policy.sh`. `new-table-without-event-triggers-is-unfenced.sh` sets the waiver, and is expected to fail.
+
+**The purge deleted such a row silently,** found by the fixer of this bug. No new way to refuse the write was found. But the first registration of an owned table on such a cell, or a purge that precedes it, now counts as a migration's write to each old copy. The purge then compares the copy with the owner, which must be reachable, and preserves the rows that differ. The tests are `purge-deletes-unfenced-row-of-new-table.sh` and `purge-deletes-unfenced-row-of-fenced-table.sh`.

@@ -10,6 +10,8 @@
 
 **What failed.** With the existing guard on every deletion, a session cached six plans for each such table instead of two. The usual tables now share one function. A tester of the fix found that it also waited for a link with `dangling: true`, which is now exempt (`declared-dangling-parent-prevents-cutover.sh`).
 
-**Cost and limits.** In three runs that deleted 5,000 such parents on a loaded machine, with the unshared guard, a row took 32 to 49 µs, against 18 to 19 µs. A row whose parent never arrives, or was deleted on another cell or over a day ago, delays the cutover or revert until the operator deletes or declares it. A child from before the move, and a history row, still stay.
+**Cost and limits.** In three runs that deleted 5,000 such parents on a loaded machine, with the unshared guard, a row took 32 to 49 µs, against 18 to 19 µs. A row whose parent never arrives, or was deleted on another cell or over a day ago, delays the cutover or revert until the operator deletes or declares it. A history row still stays.
 
 **Test.** `documented/child-written-before-its-parent-stays-behind.sh` and `replication/history-row-of-parent-deleted-before-move-is-refused.sh`.
+
+**A child from before the move,** found by a later tester, had no record. The fence now records it for an active tenant too. That record expires after a day, since no mover deletes it; such a row then counts as an orphan. The test is `child-written-before-move-and-parent-stays-behind.sh`.

@@ -12,6 +12,10 @@
 
 **Cost.** In three runs of a routed insert of 5,000 rows on a loaded machine, a row took 119 to 134 µs, against 25 to 36 µs. A move now fails if the target has that key with other values, as it does for a referenced row. A client's random key that conflicts on another index leaves an unused record for each insert, until the tenant's purge.
 
-**Still open** if a key column has a default: the proposed key is then not that of the conflicting row. The trigger could search each unique index, but it cannot see a concurrent insert, and no row trigger fires after the conflict.
+**A generated key.** The proposed key is then not that of the conflicting row, and the trigger cannot see a concurrent insert. So it only stores a predicate for each other unique or exclusion index, and a deferred trigger searches at commit. A counter of proposed and inserted rows skips that search when no row was skipped; otherwise plain SERIALIZABLE inserts would conflict. Each insert into such a table now costs a catalog query and dynamic SQL for each of those indexes.
 
-**Test.** `sharing/deduplicated-immutable-row-stays-behind.sh` and `TestConflictingInsertRecordsAFurtherCreator`; `deduplicated-row-with-generated-key-stays-behind.sh` is expected to fail.
+**A key that a trigger computes,** found by another tester. Triggers fire in the order of their names, and ours preceded the application's. Its name now starts with `~`.
+
+**Still open** if the index or generated column calls a function of the application, which would run with the fence's privileges. Comparing that function's inputs instead would scan the table for each row.
+
+**Test.** `sharing/deduplicated-*.sh`, `TestConflictingInsertRecordsAFurtherCreator` and `TestConflictOnAnyIndexRecordsAFurtherCreator`; `row-deduplicated-by-application-function-stays-behind.sh` is expected to fail.

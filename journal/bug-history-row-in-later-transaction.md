@@ -15,3 +15,5 @@
 **Cost and limits.** On such a cell, each deletion of a parent whose children have no foreign key looks its tenant up, and writes a row with two index entries. A deletion that is older than a day is unknown. Since `bug-child-before-its-parent.md`, every cell records deletions.
 
 **Test.** `replication/history-row-in-later-transaction-is-refused-after-move.sh`, `reused-parent-key-admits-stale-write.sh`, `TestRowMayNameADeletedParentUntilItsTenantLeaves`, `history-row-of-parent-deleted-before-move-is-refused.sh`.
+
+**Still open** for a session without a tenant, and after a day. Such a write cannot be told from a departed tenant's stale one, as the wrong guess shows. `history-row-without-tenant-is-refused-after-move.sh` is expected to fail.

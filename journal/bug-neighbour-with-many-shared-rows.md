@@ -8,6 +8,8 @@
 
 **Rejected.** More locks for buckets of keys: a bulk statement fills them all. A probe of an exclusion constraint for each key: lookups run in exception handlers, so each would consume a subtransaction ID.
 
-**Limits.** An old snapshot cannot read the new assignments, and a session without a tenant can be the moving tenant's, whose bulk writes would be refused. Both still lock the table.
+**A session without a tenant** can be the moving tenant's, so refusing it was no option. It now defers its lookups too, and its commit requests each row that a move has taken, which makes the mover copy and check that row again. It gets `40001` only after the seal, or after `RESET ALL`. That showed another gap: the mover logged only existing rows after its wait, so a row that an awaited transaction had deleted stayed in the copy. The key is now always logged.
 
-**Test.** `documented/neighbour-with-33-shared-rows-blocks-cutover.sh`, `TestNeighbourWithManySharedRowsIsCheckedAtCommit`; `session-without-tenant-with-33-shared-rows-blocks-cutover.sh` is expected to fail.
+**Still open.** An old snapshot cannot read the new assignments, and a probe for each key consumes a subtransaction ID. It still locks the table.
+
+**Test.** `documented/*-with-33-shared-rows-blocks-cutover.sh`, of which `old-snapshot-with-33-shared-rows-blocks-cutover.sh` is expected to fail, and `internal/fence/deferred_lookups_test.go`.

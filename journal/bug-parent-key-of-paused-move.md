@@ -8,7 +8,7 @@
 
 **Fix.** If the key's claimant is another move from the same source, the collision is a wait, like that of a unique value. The status names the tenant and the remedy.
 
-**Cost.** A permanent case, including two copying moves that need each other's keys, now fails after a wait's timeout of an hour, unless the operator aborts one.
+**Cost.** A permanent case now fails after a wait's timeout of an hour, unless the operator aborts one.
 
 **Wrong guess.** A script that only paused a ready move passed before the fix: that copy still has the row, so the collision is one of a unique value.
 

@@ -24,3 +24,5 @@
 **Cost.** A lookup for each insert without a tenant, and one more search of the referrers for each new assignment, in the same round trip. Rows that change between preflight and the export are assigned twice. An unreferenced row that a session without a tenant truncates and loads again has no creator, and stays.
 
 **Test.** `sharing/reused-*.sh`, and `internal/fence/reused_keys_test.go`.
+
+**Two more symptoms,** found by a tester of the earlier code. If the tenant that reused the key was moving too, its row stayed behind, or its move failed, until the other move's next round (`reused-shared-key-of-paused-move-*.sh`).

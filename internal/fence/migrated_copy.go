@@ -9,6 +9,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // IsCopyMigrated reports whether `cellshift migrate` has written the cell's copy of tenant, which can then have rows that its owner never had.
@@ -63,6 +64,20 @@ func MarkMigrationWritesAudited(ctx context.Context, querier pg.Querier, tenant 
 	ids := sliceutil.Map(writes, func(write MigrationWrite) string { return write.ID })
 	if _, err := querier.Exec(ctx, "UPDATE cellshift.migrated_copy SET is_audited = true WHERE tenant = $1 AND id = ANY ($2::text[]::uuid[])", tenant, ids); err != nil {
 		return fmt.Errorf("record the audit of the migrated copy of tenant %s: %w", tenant, err)
+	}
+	return nil
+}
+
+// RecordUnfencedTables counts each owned table of schema that has accepted writes without a fence as a migration's write to the cell's old copies.
+func RecordUnfencedTables(ctx context.Context, querier pg.Querier, schema *tenancy.Schema) error {
+	var tableOIDs []uint32
+	for _, table := range schema.Tables {
+		if table.Kind == tenancy.KindOwned {
+			tableOIDs = append(tableOIDs, table.OID)
+		}
+	}
+	if _, err := querier.Exec(ctx, "SELECT cellshift.record_unfenced_table(root) FROM unnest($1::oid[]) AS root", tableOIDs); err != nil {
+		return fmt.Errorf("record the tables without a fence: %w", err)
 	}
 	return nil
 }

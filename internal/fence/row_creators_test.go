@@ -25,3 +25,24 @@ func TestConflictingInsertRecordsAFurtherCreator(t *testing.T) {
 	require.NoError(t, f.freeze(1).Seal(f.ctx, "cell-2"))
 	f.requireRefusal(f.try(stale, "INSERT INTO blob VALUES ('c') ON CONFLICT DO NOTHING"), fence.StateSealed)
 }
+
+func TestConflictOnAnyIndexRecordsAFurtherCreator(t *testing.T) {
+	t.Parallel()
+	for name, definition := range map[string]string{
+		"column":           "ALTER TABLE blob ADD UNIQUE (body)",
+		"NULL":             "ALTER TABLE blob ADD encoding text, ADD UNIQUE NULLS NOT DISTINCT (body, encoding)",
+		"generated column": "ALTER TABLE blob ADD digest text GENERATED ALWAYS AS (md5(body)) STORED UNIQUE",
+		"expression":       `CREATE UNIQUE INDEX ON blob (lower(body) COLLATE "C") WHERE body <> ''`,
+		"exclusion":        "ALTER TABLE blob ADD EXCLUDE USING hash (body WITH =)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, "CREATE TABLE blob (id serial PRIMARY KEY, body text);"+definition, "  blob: {kind: shared, immutable: true}\n")
+			neighbour := f.connectApp("BEGIN;" + checkTenant2 + "INSERT INTO blob (body) VALUES ('it''s'), ('other')")
+			result := f.startBlockedSQL(f.app, checkTenant1+"INSERT INTO blob (body) VALUES ('it''s'), ('new') ON CONFLICT DO NOTHING")
+			f.execute(neighbour, "COMMIT")
+			require.NoError(t, <-result)
+			require.Equal(t, "1 4", f.queryText(f.admin, "SELECT string_agg(key[1], ' ' ORDER BY key) FROM cellshift.row_creator WHERE tenant = '1'"))
+		})
+	}
+}

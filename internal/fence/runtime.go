@@ -86,6 +86,7 @@ var (
 		"generated",
 		"general_path",
 		"boundary",
+		"proposed_rows",
 		"deleted_parents",
 		"shortcut",
 		"trigger_function",

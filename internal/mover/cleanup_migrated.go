@@ -15,6 +15,9 @@ import (
 // preserveUnauditedRows precedes the deletion of a copy. It stores the rows that differ from the owner's if a
 // migration has written the copy since its last audit, or if hasLostWrites says that an owner has lost commits.
 func (job *job) preserveUnauditedRows(ctx context.Context, target *cells.Endpoint, deletion cleanup.Purge, hasLostWrites bool) error {
+	if err := fence.RecordUnfencedTables(ctx, target.Control, deletion.Schema); err != nil {
+		return err
+	}
 	writes, err := fence.ListUnauditedMigrationWrites(ctx, target.Control, job.lease.Tenant)
 	if err != nil || len(writes) == 0 && !hasLostWrites {
 		return err

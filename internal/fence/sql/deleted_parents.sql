@@ -64,6 +64,20 @@ BEGIN
     RETURN cellshift.lock_possible_owners();
 END $$;
 
+-- Records a row with an absent parent for the session's tenant, whose cutover then waits for that parent. The move can also start later.
+CREATE OR REPLACE FUNCTION cellshift.record_awaiting_child(root oid, row_key text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    tenant_key text := cellshift.get_checked_tenant();
+    current_state text := coalesce(cellshift.get_state(tenant_key), 'active');
+BEGIN
+    IF current_state = 'exporting' THEN
+        PERFORM cellshift.record_boundary_write(tenant_key, 'unowned', root, row_key);
+    ELSIF current_state = 'active' THEN
+        INSERT INTO cellshift.boundary_write (tenant, cause, relation, key, written_before_move_at) VALUES (tenant_key, 'unowned', root, row_key, clock_timestamp());
+    END IF;
+END $$;
+
 -- The WHEN clause of a trigger function that records deleted keys. Both results are NULL if foreign keys tie all children to the table.
 CREATE OR REPLACE FUNCTION cellshift.create_deletion_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
 LANGUAGE plpgsql AS $$

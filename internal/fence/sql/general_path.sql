@@ -64,8 +64,8 @@ $template$);
     END IF;
     IF bound -> 'templates' ? 'parent_digests' THEN
         -- The tenant can insert the parent in a later transaction, which a cutover must not separate from this one.
-        statements := statements || cellshift.render_statements(bound, $template$    IF new_owner IS NULL AND new_is_dangling AND cellshift.has_assignments() AND cellshift.get_state(cellshift.get_checked_tenant()) = 'exporting'
-        AND (TG_OP = 'INSERT' OR is_reparented) THEN needs_owner := @NEW.needs_owner@; END IF;
+        statements := statements || cellshift.render_statements(bound, $template$    IF new_owner IS NULL AND new_is_dangling AND cellshift.get_checked_tenant() IS NOT NULL
+        AND (TG_OP = 'INSERT' OR is_reparented) THEN awaits_parent := @NEW.needs_owner@; END IF;
 $template$);
     END IF;
     IF bound -> 'templates' ?| '{link_hashes, parent_owners}' THEN
@@ -88,7 +88,7 @@ $template$);
     END IF;
     RETURN format($template$
 DECLARE
-    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; has_undeclared_type boolean;
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; awaits_parent boolean; has_undeclared_type boolean;
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN%s%s%s
@@ -103,6 +103,8 @@ BEGIN%s%s%s
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);%s
     ELSIF needs_owner THEN
         PERFORM cellshift.guard_unowned_row(root, new_key, has_undeclared_type);
+    ELSIF awaits_parent THEN
+        PERFORM cellshift.record_awaiting_child(root, new_key);
     END IF;
 END$template$, CASE WHEN recovery IS NULL THEN statements ELSE cellshift.render_handler(statements, recovery) END,
         '    IF ' || (properties ->> 'is_shared') || ' THEN PERFORM cellshift.log_shared_change(root, old_key, new_key); RETURN; END IF;',

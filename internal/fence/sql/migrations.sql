@@ -34,7 +34,7 @@ BEGIN
         SELECT relation FROM cellshift.fenced_table JOIN pg_class ON oid = relation AND relispartition
         WHERE pg_partition_root(relation) = ANY (relations) AND pg_partition_root(relation) IN (SELECT relation FROM cellshift.fenced_table)
     LOOP
-        PERFORM cellshift.drop_triggers(affected, ARRAY['cellshift_cascade_' || affected, 'cellshift_creator_' || affected, 'cellshift_fence_' || affected, 'cellshift_replica_' || affected]);
+        PERFORM cellshift.drop_triggers(affected, ARRAY['cellshift_cascade_' || affected, '~cellshift_creator_' || affected, 'cellshift_fence_' || affected, 'cellshift_replica_' || affected]);
     END LOOP;
 
     relations := relations || ARRAY(

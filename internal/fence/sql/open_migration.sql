@@ -46,3 +46,13 @@ BEGIN
         HINT = 'Run the migration when the cell has no copy of that tenant. Rows that are to become the tenant''s must be on the cell that owns it. '
             || 'In a partitioned table, any change of partition, or a DELETE beside an INSERT, counts as such a change.';
 END $$;
+
+-- Without the event triggers, a table accepts any tenant's rows until it is registered. If root is such a table, this
+-- records a write to every old copy, so that its deletion or repair preserves the rows that the owner lacks.
+CREATE OR REPLACE FUNCTION cellshift.record_unfenced_table(root oid) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT cellshift.has_event_triggers() AND NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = root) THEN
+        INSERT INTO cellshift.migrated_copy (tenant) SELECT tenant FROM cellshift.ownership WHERE state IN ('sealed', 'importing') AND has_departed;
+    END IF;
+END $$;

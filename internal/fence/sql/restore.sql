@@ -43,7 +43,7 @@ BEGIN
         IF fenced.relation = ANY (old_oids) THEN
             root := mapping ->> fenced.relation::text;
             PERFORM cellshift.drop_triggers(root,
-                ARRAY['cellshift_cascade_' || fenced.relation, 'cellshift_creator_' || fenced.relation, 'cellshift_fence_' || fenced.relation, 'cellshift_replica_' || fenced.relation]);
+                ARRAY['cellshift_cascade_' || fenced.relation, '~cellshift_creator_' || fenced.relation, 'cellshift_fence_' || fenced.relation, 'cellshift_replica_' || fenced.relation]);
             -- A restored table has no dropped columns, so the others have new numbers.
             fenced.column_numbers := ARRAY(
                 SELECT coalesce((SELECT attnum FROM pg_attribute WHERE attrelid = root AND attname = registered.name), registered.number)

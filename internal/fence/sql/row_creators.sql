@@ -2,8 +2,8 @@
 -- of every shared and immutable row, also while no tenant moves, and a move takes those rows along.
 -- It does the same for a row whose owner columns are NULL, which blocks the moves of its creator, and no other tenant's.
 
--- Records a creator. A freeze waits for the transaction, whose row is then either copied or refused. Returns true if the tenant is exporting.
-CREATE OR REPLACE FUNCTION cellshift.add_creator(root oid, row_key text[], tenant_key text) RETURNS boolean
+-- Makes a freeze wait for the transaction, whose row is then either copied or refused. Returns true if the tenant is exporting.
+CREATE OR REPLACE FUNCTION cellshift.lock_creator(tenant_key text) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
     current_state text := CASE WHEN cellshift.has_assignments() THEN cellshift.lock_tenant(tenant_key) ELSE 'active' END;
@@ -11,15 +11,25 @@ BEGIN
     IF current_state NOT IN ('active', 'exporting') THEN
         PERFORM cellshift.raise_refusal(tenant_key, current_state);
     END IF;
-    INSERT INTO cellshift.row_creator (relation, key, tenant) VALUES (root, row_key, tenant_key);
     RETURN current_state = 'exporting';
+END $$;
+
+-- Records a creator, and returns the result of lock_creator.
+CREATE OR REPLACE FUNCTION cellshift.add_creator(root oid, row_key text[], tenant_key text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+    is_exporting boolean := cellshift.lock_creator(tenant_key);
+BEGIN
+    INSERT INTO cellshift.row_creator (relation, key, tenant) VALUES (root, row_key, tenant_key);
+    RETURN is_exporting;
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.record_creation(root oid, row_key text[], is_assigned boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     IF current_setting('cellshift.checked_tenant', true) <> '' AND NOT is_assigned THEN
-        FOUND := cellshift.add_immutable_creator(root, row_key) IS NULL;
+        FOUND := cellshift.count_proposed_rows(-1) IS NULL;
+        FOUND := cellshift.add_immutable_creator(root, row_key, cellshift.get_checked_tenant()) IS NULL;
     ELSIF current_setting('cellshift.checked_tenant', true) <> '' THEN
         FOUND := cellshift.add_creator(root, row_key, current_setting('cellshift.checked_tenant'));
     ELSIF current_setting('cellshift.migration', true) <> '' THEN
@@ -31,11 +41,9 @@ BEGIN
     END IF;
 END $$;
 
--- Makes the session's tenant a further creator of an immutable row. A SERIALIZABLE search would conflict with other inserts, and a second record is harmless.
-CREATE OR REPLACE FUNCTION cellshift.add_immutable_creator(root oid, row_key text[]) RETURNS void
+-- Makes tenant_key a further creator of an immutable row. A SERIALIZABLE search would conflict with other inserts, and a second record is harmless.
+CREATE OR REPLACE FUNCTION cellshift.add_immutable_creator(root oid, row_key text[], tenant_key text) RETURNS void
 LANGUAGE plpgsql STRICT SET enable_seqscan = off SET jit = off AS $$
-DECLARE
-    tenant_key text := current_setting('cellshift.checked_tenant');
 BEGIN
     -- A tenant that has left must be refused, although its records remain until the purge.
     IF current_setting('transaction_isolation') <> 'serializable' AND (NOT cellshift.has_assignments() OR cellshift.lock_tenant(tenant_key) IN ('active', 'exporting')) THEN
@@ -46,34 +54,6 @@ BEGIN
     IF cellshift.add_creator(root, row_key, tenant_key) THEN
         FOUND := cellshift.log_change('r', ARRAY[tenant_key], root, row_key);
     END IF;
-END $$;
-
--- Runs before each INSERT into an immutable table, because ON CONFLICT skips the later triggers of a row that another tenant has stored.
-CREATE OR REPLACE FUNCTION cellshift.record_proposed_row() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    root oid := coalesce(pg_partition_root(TG_RELID), TG_RELID);
-    key_sql text;
-    row_key text[];
-BEGIN
-    IF current_setting('cellshift.checked_tenant', true) <> '' THEN
-        SELECT format(definition #>> '{templates, creator_key}', VARIADIC ARRAY(
-            SELECT '($1).' || cellshift.quote_name(operand ->> 'column') FROM jsonb_array_elements(definition -> 'operands') AS operand))
-        INTO key_sql FROM cellshift.fenced_table WHERE relation = root AND definition ? 'is_immutable';
-    END IF;
-    IF key_sql IS NOT NULL THEN
-        BEGIN
-            EXECUTE 'SELECT ' || key_sql INTO row_key USING NEW;
-        EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception THEN
-            BEGIN -- Binding is slow, so it is only for a key that a migration has changed.
-                row_key := cellshift.evaluate_template(cellshift.bind_definition(root), 'creator_key', NEW, NULL::text[]);
-            EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception THEN
-                RETURN NEW;
-            END;
-        END;
-        PERFORM cellshift.add_immutable_creator(root, row_key) WHERE num_nulls(VARIADIC row_key) = 0;
-    END IF;
-    RETURN NEW;
 END $$;
 
 -- A record outlives a row that TRUNCATE or a mover deletes. So a row without a creator that gets its key hides it behind a record without a tenant.
@@ -135,7 +115,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.check_creator() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
-    tenant_key text := nullif(current_setting('cellshift.checked_tenant', true), '');
+    tenant_key text := coalesce(NEW.creator, cellshift.get_checked_tenant());
 BEGIN
     DELETE FROM cellshift.pending_creator WHERE ctid = NEW.ctid;
     IF tenant_key IS NULL AND cellshift.list_exporting_tenants() <> '{}' THEN

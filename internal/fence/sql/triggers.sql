@@ -34,9 +34,9 @@ CROSS JOIN LATERAL (
 -- The bits of type are those of pg_trigger.tgtype: row 1, before 2, insert 4, delete 8, update 16, truncate 32.
 JOIN LATERAL (VALUES
     ('cellshift_cascade_' || fenced.relation, 'O', 1 | cascades.events, 'mark_nested_change', NOT tree.is_shared AND cascades.events > 0),
-    -- A generated key is not that of the row with which an INSERT conflicts.
-    ('cellshift_creator_' || fenced.relation, 'O', 7, 'record_proposed_row', CASE WHEN fenced.definition ? 'is_immutable' THEN NOT EXISTS (
-        SELECT FROM pg_attribute WHERE attrelid = fenced.relation AND fenced.definition -> 'key_column_names' ? attname AND (atthasdef OR attidentity <> '')) END),
+    -- It follows the application's triggers, which can compute the key.
+    ('~cellshift_creator_' || fenced.relation, 'O', 7, 'record_proposed_row', fenced.definition ? 'is_immutable'),
+    ('~cellshift_creator_' || fenced.relation, 'O', 31, 'record_partition_change', root.relkind = 'p' AND fenced.definition -> 'templates' ? 'assignment_key'),
     ('cellshift_fence_' || fenced.relation, 'O', 29, 'fence_' || fenced.relation, true),
     ('cellshift_replica_' || fenced.relation, 'R', 29, 'fence_' || fenced.relation, true),
     ('cellshift_sequences', 'O', 6, 'guard_sequences', member.relkind <> 'f' AND NOT fenced.definition ? 'is_local' AND cellshift.has_sequence_column(fenced.relation)),
@@ -70,7 +70,7 @@ WHERE actual.tgenabled::text IS DISTINCT FROM expected.mode;
 CREATE OR REPLACE VIEW cellshift.stray_trigger AS
 SELECT tgrelid AS relation, tgname::text AS name
 FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
-WHERE pronamespace = 'cellshift'::regnamespace AND tgparentid = 0 AND tgname LIKE 'cellshift%' AND NOT starts_with(tgname, 'cellshift_global_')
+WHERE pronamespace = 'cellshift'::regnamespace AND tgparentid = 0 AND (tgname LIKE 'cellshift%' AND NOT starts_with(tgname, 'cellshift_global_') OR starts_with(tgname, '~cellshift_creator_'))
 EXCEPT SELECT relation, name FROM cellshift.expected_trigger;
 
 -- The tables that are not completely fenced as registered.
@@ -183,7 +183,7 @@ BEGIN
         IF expected.is_missing AND (expected.relation = fenced_root OR expected.type & 1 = 0) THEN
             EXECUTE format('CREATE OR REPLACE TRIGGER %I %s ON %s FOR EACH %s %s EXECUTE FUNCTION cellshift.%I()', expected.name,
                 CASE expected.type WHEN 34 THEN 'BEFORE TRUNCATE' WHEN 6 THEN 'BEFORE INSERT' WHEN 7 THEN 'BEFORE INSERT' WHEN 9 THEN 'AFTER DELETE' WHEN 17 THEN 'AFTER UPDATE'
-                    WHEN 25 THEN 'AFTER UPDATE OR DELETE' ELSE 'AFTER INSERT OR UPDATE OR DELETE' END,
+                    WHEN 25 THEN 'AFTER UPDATE OR DELETE' WHEN 31 THEN 'BEFORE INSERT OR UPDATE OR DELETE' ELSE 'AFTER INSERT OR UPDATE OR DELETE' END,
                 expected.relation::regclass, CASE expected.type & 1 WHEN 0 THEN 'STATEMENT' ELSE 'ROW' END,
                 CASE WHEN expected.function_name = 'mark_nested_change' THEN 'WHEN (pg_trigger_depth() > 0)'
                     WHEN expected.mode = 'R' THEN format(
@@ -203,6 +203,7 @@ CREATE OR REPLACE FUNCTION cellshift.install_table(root oid, new_definition json
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 BEGIN
     IF NOT EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = root AND definition_digest = digest) THEN
+        PERFORM cellshift.record_unfenced_table(root) WHERE NOT (new_definition -> 'is_shared')::boolean;
         PERFORM cellshift.register_table(root, new_definition, digest);
     END IF;
     PERFORM cellshift.create_trigger_function(root);

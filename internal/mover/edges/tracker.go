@@ -36,12 +36,16 @@ type Tracker struct {
 	holdRequests  chan fence.EdgeHold
 }
 
-// NewTracker takes the pool and the schema of the source.
+// NewTracker takes the pool and the schema of the source. No transfer may be in progress.
 func NewTracker(ctx context.Context, applier *transfer.Applier, backlog *changelog.Backlog, source *pg.Pool, schema *tenancy.Schema) (*Tracker, error) {
+	if err := applier.RecordDetachedParents(ctx); err != nil {
+		return nil, err
+	}
+	// During the copy no round can release a key for which another move waits, because a chunk can still commit its children.
 	return &Tracker{
 		applier: applier, backlog: backlog, source: source, schema: schema,
 		pending: pendingKeys{}, hasObsoleteClaims: true, holdRequests: make(chan fence.EdgeHold, 1),
-	}, applier.RecordDetachedParents(ctx)
+	}, applier.DeleteChildlessParentKeys(ctx)
 }
 
 // BeginRound must precede the snapshot of a round that is not final. copiedTables is as for ListRemovedEdges.

@@ -11,7 +11,7 @@ register_cells 'public.account: shared'
 start_ready_move
 row_count=40; is_control && row_count=5
 open_session neighbour "$CELL_1_APP_DSN"
-run_in_session neighbour "BEGIN; INSERT INTO seat SELECT id, 2, id FROM generate_series(1, $row_count) id"
+run_in_session neighbour "BEGIN ISOLATION LEVEL ${ISOLATION_LEVEL:-READ COMMITTED}; INSERT INTO seat SELECT id, 2, id FROM generate_series(1, $row_count) id"
 run_on_router "INSERT INTO seat VALUES (100, 1, 100)" || exit
 request_cutover
 require_phase moved 40s

@@ -8,5 +8,13 @@ CREATE TABLE IF NOT EXISTS cellshift.boundary_write (
     relation regclass NOT NULL,
     -- NULL stands for every row of the table, whose key has changed since the write.
     key text[],
+    -- Set if the tenant was active. Such a record expires, as one of deleted_key does.
+    written_before_move_at timestamptz,
     PRIMARY KEY (tenant, id)
 );
+
+DO $$ BEGIN
+    IF to_regclass('cellshift.boundary_write_time') IS NULL THEN
+        CREATE INDEX boundary_write_time ON cellshift.boundary_write (written_before_move_at) WHERE written_before_move_at IS NOT NULL;
+    END IF;
+END $$;

@@ -8,8 +8,11 @@ CREATE TABLE IF NOT EXISTS cellshift.row_creator (
 );
 
 -- Holds the deferred check of a new shared row whose transaction has named no tenant yet, as pending_orphan does.
--- An entry with released_assignment, which is an element for guard_assigned_rows, only requests that key for its former assignee.
-CREATE UNLOGGED TABLE IF NOT EXISTS cellshift.pending_creator (root oid NOT NULL, key text[] NOT NULL, is_assigned boolean NOT NULL, released_assignment text);
+-- An entry with released_assignment, which is an element for guard_assigned_rows, only requests that key for its former assignee. creator is set if the row has changed partition.
+CREATE UNLOGGED TABLE IF NOT EXISTS cellshift.pending_creator (root oid NOT NULL, key text[] NOT NULL, is_assigned boolean NOT NULL, released_assignment text, creator text);
+
+-- Holds the deferred search for the immutable rows of leaf that satisfy predicate, with which an INSERT of tenant can have conflicted.
+CREATE UNLOGGED TABLE IF NOT EXISTS cellshift.proposed_row (root oid NOT NULL, leaf oid NOT NULL, tenant text NOT NULL, predicate text NOT NULL);
 
 DO $$ BEGIN
     IF to_regclass('cellshift.row_creator_key') IS NULL THEN
@@ -17,6 +20,7 @@ DO $$ BEGIN
         CREATE INDEX row_creator_tenant ON cellshift.row_creator (tenant, relation);
         ALTER TABLE cellshift.row_creator REPLICA IDENTITY FULL;
         ALTER TABLE cellshift.pending_creator REPLICA IDENTITY FULL;
+        ALTER TABLE cellshift.proposed_row REPLICA IDENTITY FULL;
         -- created: the tenant has created the row, which is requested unless another tenant uses it.
         -- is_key_change: the row was the tenant's under its previous key.
         ALTER TABLE cellshift.assignment_request DROP CONSTRAINT IF EXISTS assignment_request_stage_check,

@@ -22,7 +22,7 @@ END
 -- guard_write_HASH
 -- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* 157390409 */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE
-    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; has_undeclared_type boolean;
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; awaits_parent boolean; has_undeclared_type boolean;
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN
@@ -58,8 +58,8 @@ BEGIN
         IF old_is_dangling AND old_owner IS NULL AND cellshift.has_replaced_keys(ARRAY[CASE WHEN (((OLD."kind" = 'Plain'::pg_catalog.text)) AND CASE WHEN OLD."subject"::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN OLD."subject"::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN OLD."subject"::pg_catalog.text::bigint END END IS NOT NULL) THEN cellshift.get_key_digest('"public"."plain_column""id"' || (CASE WHEN OLD."subject"::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN OLD."subject"::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN OLD."subject"::pg_catalog.text::bigint END END)::bigint::text) END], new_owner) THEN old_owner := new_owner; old_is_dangling := false; END IF;
         IF old_links <> new_links THEN FOUND := cellshift.record_deleted_keys(cellshift.combine_with_tenant(NULL, old_owner)) IS NULL; END IF;
     END IF;
-    IF new_owner IS NULL AND new_is_dangling AND cellshift.has_assignments() AND cellshift.get_state(cellshift.get_checked_tenant()) = 'exporting'
-        AND (TG_OP = 'INSERT' OR is_reparented) THEN needs_owner := true; END IF;
+    IF new_owner IS NULL AND new_is_dangling AND cellshift.get_checked_tenant() IS NOT NULL
+        AND (TG_OP = 'INSERT' OR is_reparented) THEN awaits_parent := true; END IF;
     IF cellshift.has_import() THEN
         old_hashes := NULL;
         new_hashes := CASE WHEN (TG_OP = 'INSERT' AND NULL) IS NOT TRUE THEN NULL END;
@@ -86,6 +86,8 @@ END;
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
     ELSIF needs_owner THEN
         PERFORM cellshift.guard_unowned_row(root, new_key, has_undeclared_type);
+    ELSIF awaits_parent THEN
+        PERFORM cellshift.record_awaiting_child(root, new_key);
     END IF;
 END
 

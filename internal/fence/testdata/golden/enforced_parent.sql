@@ -22,7 +22,7 @@ END
 -- guard_write_HASH
 -- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* -1872437892 */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE
-    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; has_undeclared_type boolean;
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; awaits_parent boolean; has_undeclared_type boolean;
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN
@@ -70,6 +70,8 @@ END;
         PERFORM cellshift.admit_cascade(fenced, TG_RELID, TG_OP, old_tid, OLD, NEW);
     ELSIF needs_owner THEN
         PERFORM cellshift.guard_unowned_row(root, new_key, has_undeclared_type);
+    ELSIF awaits_parent THEN
+        PERFORM cellshift.record_awaiting_child(root, new_key);
     END IF;
 END
 

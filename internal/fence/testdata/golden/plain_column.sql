@@ -23,7 +23,7 @@ END
 -- guard_write_HASH
 -- (root oid, TG_RELID oid, TG_OP text, old_tid tid, new_tid tid, OLD anyelement, NEW anyelement /* -531932994 */) RETURNS void SET search_path = pg_catalog, pg_temp
 DECLARE
-    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; has_undeclared_type boolean;
+    is_reparented boolean; successor text[]; fenced text[]; parent_owners text[]; needs_owner boolean; awaits_parent boolean; has_undeclared_type boolean;
     old_owner text; old_is_dangling boolean; old_key text[]; old_links text[]; old_hashes bigint[];
     new_owner text; new_is_dangling boolean; new_key text[]; new_links text[]; new_hashes bigint[];
 BEGIN
@@ -79,6 +79,8 @@ BEGIN
         PERFORM cellshift.record_lost_links(fenced[1], root, old_links, new_links, ARRAY[CASE WHEN (OLD."id") IS NOT NULL THEN pg_catalog.hash_array_extended(ARRAY[(OLD."id")::bigint], '2346143185'::bigint) END, cellshift.get_key_digest('"public"."plain_column""id"' || (OLD."id")::bigint::text)]);
     ELSIF needs_owner THEN
         PERFORM cellshift.guard_unowned_row(root, new_key, has_undeclared_type);
+    ELSIF awaits_parent THEN
+        PERFORM cellshift.record_awaiting_child(root, new_key);
     END IF;
 END
 
