@@ -11,3 +11,5 @@
 **Cost.** Each insert into a `shared` or `immutable` table by a session without a tenant writes an unlogged row and queues a deferred trigger, also without a move.
 
 **Test.** `TestRowThatPrecedesCheckOwnerHasACreator`.
+
+**A regression, fixed.** A tester of the fix found that a subscription could no longer insert a shared row: its worker cannot defer a trigger. Before, that had happened only during a move. A worker's check is now immediate (`sharing/subscription-cannot-insert-shared-row.sh`).

@@ -8,6 +8,16 @@
 CREATE OR REPLACE FUNCTION cellshift.get_lookup_setting(bucket bigint) RETURNS text
 LANGUAGE sql IMMUTABLE RETURN 'cellshift.deferred_lookups_' || (bucket & 63)::text;
 
+-- False in the worker of a subscription, which writes in a security-restricted operation.
+CREATE OR REPLACE FUNCTION cellshift.can_defer_triggers() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF current_setting('session_replication_role') <> 'replica' THEN
+        RETURN true;
+    END IF;
+    RETURN NOT EXISTS (SELECT FROM pg_stat_get_subscription(NULL) WHERE pid = pg_backend_pid());
+END $$;
+
 -- Returns true if the row has no assignment, and the commit will check it again. Otherwise the caller must take a lock.
 CREATE OR REPLACE FUNCTION cellshift.defer_lookup(relation_name text, row_key text[], lock_key bigint) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -17,7 +27,7 @@ DECLARE
     entry text := ',' || to_json(relation_name || row_key)::text;
 BEGIN
     IF (NOT cellshift.uses_transaction_snapshot() AND octet_length(recorded) < 32768 AND CASE WHEN tenant_key IS NULL
-        THEN coalesce(current_setting('cellshift.migration', true), '') = '' ELSE cellshift.is_unfiltered_on_pinned_path(tenant_key) END) IS NOT TRUE THEN
+        THEN coalesce(current_setting('cellshift.migration', true), '') = '' AND cellshift.can_defer_triggers() ELSE cellshift.is_unfiltered_on_pinned_path(tenant_key) END) IS NOT TRUE THEN
         RETURN false;
     ELSIF EXISTS (SELECT FROM cellshift.row_assignment WHERE relation = relation_name COLLATE "C" AND key = row_key COLLATE "C") THEN
         RETURN false;

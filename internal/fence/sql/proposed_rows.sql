@@ -151,7 +151,7 @@ BEGIN
         SELECT ARRAY[TG_OP, root::text, tenant] INTO event FROM cellshift.row_creator
         WHERE key = (SELECT cellshift.get_creator_key(root, OLD)) COLLATE "C" AND relation::oid::bigint = root::bigint ORDER BY created_at DESC LIMIT 1;
     ELSIF TG_OP = 'INSERT' AND previous_event[:2] = ARRAY['DELETE', root::text] AND cellshift.get_state(previous_event[3]) IN ('active', 'exporting') THEN
-        SET CONSTRAINTS cellshift.check_creator DEFERRED;
+        FOUND := cellshift.defer_creator_check() IS NULL;
         INSERT INTO cellshift.pending_creator SELECT root, row_key, true, NULL, previous_event[3] FROM cellshift.get_creator_key(root, NEW) AS row_key WHERE row_key IS NOT NULL;
     END IF;
     FOUND := set_config('cellshift.partition_change', concat(event), true) IS NULL;

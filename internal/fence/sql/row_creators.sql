@@ -24,6 +24,17 @@ BEGIN
     RETURN is_exporting;
 END $$;
 
+-- Must precede an insertion into pending_creator. It overrides the application's SET CONSTRAINTS.
+CREATE OR REPLACE FUNCTION cellshift.defer_creator_check() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF cellshift.can_defer_triggers() THEN
+        SET CONSTRAINTS cellshift.check_creator DEFERRED;
+    ELSE
+        SET CONSTRAINTS cellshift.check_creator IMMEDIATE;
+    END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION cellshift.record_creation(root oid, row_key text[], is_assigned boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
@@ -36,7 +47,7 @@ BEGIN
         -- The row has no tenant, but the migration can link it to a fenced copy.
         INSERT INTO cellshift.row_creator (relation, key, tenant) SELECT root, row_key, '' WHERE is_assigned;
     ELSE
-        SET CONSTRAINTS cellshift.check_creator DEFERRED;
+        FOUND := cellshift.defer_creator_check() IS NULL;
         INSERT INTO cellshift.pending_creator VALUES (root, row_key, is_assigned);
     END IF;
 END $$;

@@ -2,7 +2,7 @@
 # Tenants 1 and 2 move to cell-2. Their projects and notes are copied, and their comments are not. One transaction then exchanges a project of each tenant.
 # Expected: both moves apply the exchange during their slow copies, and then succeed. CONTROL=1 updates the projects without changing their tenants.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/helpers.bash"
+. "$(dirname "$0")/../documented/helpers.bash"
 start_cluster
 create_fixture
 run_on_cells "CREATE TABLE comment(id bigint PRIMARY KEY, note bigint NOT NULL REFERENCES note, body text); CREATE INDEX ON comment(note)"
@@ -19,7 +19,6 @@ tenants_sql="SELECT string_agg(org::text, ',' ORDER BY proj.id) FROM note JOIN p
 wait_until 60 has_result "$CELL_2_DSN" "$tenants_sql" "$expected_tenants"
 expect_equal "tenants of the copied notes" "$expected_tenants" "$(run_sql "$CELL_2_DSN" "$tenants_sql")"
 for tenant in 1 2; do cellshift move limits $tenant --max-rate 100MB >/dev/null || exit; done
-stop_mover; restart_processes # A paced statement keeps its rate for up to a minute.
 for tenant in 2 1; do cellshift move cutover $tenant --timeout 90s >/dev/null 2>&1; done
 expect_equal "phases" "moved moved" "$(get_move_field phase 1) $(get_move_field phase 2)"
 expect_equal "comments of each tenant" "10000 10000" \
