@@ -49,7 +49,7 @@ func CreateDatabase(ctx context.Context, source Source, target Access, tenant do
 	}
 	database := isolatedDatabase{
 		source: source, template: template, templateDSN: target.AdminDSN, templateRoleDSN: target.RoleDSN, name: getDatabaseName(templateName, tenant),
-		comment: fmt.Sprintf("Cellshift isolated cell (format 1) for tenant %q, from database %q", tenant, templateName),
+		comment: commentPrefix + fmt.Sprintf("%q, from database %q", tenant, templateName),
 	}
 	if err := database.ensureExists(ctx); err != nil {
 		return "", fmt.Errorf("create database %s for tenant %s: %w", database.name, tenant, err)
@@ -67,6 +67,18 @@ func FindDatabase(ctx context.Context, template *pgx.Conn, tenant domain.TenantK
 		return "", fmt.Errorf("look for an isolated database of tenant %s: %w", tenant, err)
 	}
 	return name, nil
+}
+
+// commentPrefix starts the comment of each database of CreateDatabase.
+const commentPrefix = "Cellshift isolated cell (format 1) for tenant "
+
+// IsIsolatedDatabase reports whether CreateDatabase has created the database of conn.
+func IsIsolatedDatabase(ctx context.Context, conn *pgx.Conn) (isIsolated bool, err error) {
+	if err := conn.QueryRow(ctx, `SELECT starts_with(shobj_description(oid, 'pg_database'), $1) IS TRUE FROM pg_database WHERE datname = current_database()`,
+		commentPrefix).Scan(&isIsolated); err != nil {
+		return false, fmt.Errorf("read the database's comment: %w", err)
+	}
+	return isIsolated, nil
 }
 
 func readDatabaseName(ctx context.Context, conn *pgx.Conn) (name string, err error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/isolate"
 	"github.com/cellshift/cellshift/internal/mover/preflight"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -222,9 +223,14 @@ func (f *Fleet) setUpCell(ctx context.Context, s session, dsn domain.DSN) error 
 	if _, err := f.ensureInstalled(ctx, s); err != nil {
 		return err
 	}
+	// A new authority knows an isolated cell only by its database.
+	isIsolated, err := isolate.IsIsolatedDatabase(ctx, s.Conn)
+	if err != nil {
+		return err
+	}
 	_, err = f.store.Cells.Update(ctx, s.name, func(record *authorityv1.Cell) error {
 		if record.GetState() == authorityv1.CellState_CELL_STATE_ADDING {
-			record.State = authorityv1.CellState_CELL_STATE_READY
+			record.State, record.Isolated = authorityv1.CellState_CELL_STATE_READY, record.GetIsolated() || isIsolated
 		}
 		if record.GetState() != authorityv1.CellState_CELL_STATE_READY {
 			return newCellNotFoundError(s.name)
