@@ -7,9 +7,12 @@
 **Fix.** Before that seal, the controller assigns the rows that the restored tenant references. No application can write an unconfirmed server that shows a departed tenant, so it needs none of a move's waits.
 It is one transaction. The mover's scan was not used: it commits before it checks for other tenants, and a seal after an interruption would give a neighbour's rows to the purge.
 
-**Cost.** The confirmation waits up to 5 s more for each departed tenant. A row that the tenant stopped referencing between the backup and the move counts as its own: the purge deletes it, and keeps it in `cellshift.copy_audit_difference`.
+**Cost.** The confirmation waits up to 5 s more for each departed tenant.
 
-**Not fixed.** If the search takes longer, fails on an older schema, or finds a neighbour's reference, the tenant is sealed without any shared row, and the controller logs that. An unlimited search would stop the whole cell for a large tenant, and the fence has no state for a row that is refused but never purged.
+**A fault of the first fix,** found by its independent check. A row that the tenant stopped referencing between the backup and the move had never moved, but was fenced, and the purge left it only in `cellshift.copy_audit_difference`. That had wrongly been accepted as a cost.
+The search now keeps only the keys that the owner has (`restored-source-deletes-released-shared-row.sh`). A resident there can have the same key, so a row of a table that tenants reference must also be assigned to, or referenced by, the tenant.
+
+**Not fixed.** If the search takes longer, fails on an older schema, an unreachable owner or remapped IDs, or finds a tie to a neighbour's row or to one that the owner lacks, the tenant is sealed without any shared row, and the controller logs that. An unlimited search would stop the whole cell for a large tenant, and the fence has no state for a row that is refused but never purged.
 The search also omits unreferenced rows that the tenant has created, a tenant that is exporting or unregistered in the backup, and a restore with memory.
 
 **Tests,** under test/bugs/operator: `restored-source-accepts-write-of-moved-shared-row.sh`, and the expected failure `restored-source-keeps-contended-shared-row-writable.sh`.

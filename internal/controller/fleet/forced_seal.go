@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/cellshift/cellshift/internal/assignment"
 	"github.com/cellshift/cellshift/internal/domain"
@@ -14,7 +15,7 @@ const assignmentRebuildTimeout = reconcileTimeout / 2
 
 // sealDepartedTenant seals an owning row whose tenant has left, together with the shared rows whose assignments a restore has removed.
 func (f *Fleet) sealDepartedTenant(ctx context.Context, s session, row fence.Status, ownerEpoch domain.Epoch, owner domain.CellName) error {
-	if err := f.rebuildAssignments(ctx, s, row); err != nil {
+	if err := f.rebuildAssignments(ctx, s, row, owner); err != nil {
 		if s.IsClosed() {
 			return err
 		}
@@ -23,9 +24,9 @@ func (f *Fleet) sealDepartedTenant(ctx context.Context, s session, row fence.Sta
 	return fence.ForceSeal(ctx, s.Conn, row.Tenant, ownerEpoch, owner)
 }
 
-func (f *Fleet) rebuildAssignments(ctx context.Context, s session, row fence.Status) error {
-	if row.State != fence.StateActive {
-		return nil // The move's preflight has assigned the rows of an exporting tenant.
+func (f *Fleet) rebuildAssignments(ctx context.Context, s session, row fence.Status, owner domain.CellName) error {
+	if row.State != fence.StateActive || owner == "" {
+		return nil // The move's preflight has assigned the rows of an exporting tenant, and without an owner no other cell writes them.
 	}
 	// An unconfirmed server that shows a departed tenant accepts no application's write.
 	isUnconfirmed, err := fence.HasOutdatedConfirmation(ctx, s.Conn)
@@ -42,5 +43,11 @@ func (f *Fleet) rebuildAssignments(ctx context.Context, s session, row fence.Sta
 	if len(assignment.ListTables(schema)) == 0 {
 		return nil
 	}
-	return assignment.Assigner{Schema: schema, Tenant: row.Tenant}.RebuildAssignments(ctx, s.Conn, assignmentRebuildTimeout)
+	// The end of ctx would close s, so a hung owner gets an earlier deadline.
+	deadline := time.Now().Add(assignmentRebuildTimeout)
+	connectContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return f.useCell(connectContext, string(owner), func(ownerSession session) error {
+		return assignment.Assigner{Schema: schema, Tenant: row.Tenant}.RebuildAssignments(ctx, s.Conn, ownerSession.Conn, deadline)
+	})
 }
