@@ -19,10 +19,17 @@ Positions past the share are now refused up to the end of the last share of any 
 
 **A fault of the first draft.** The skipped four fifths counted as consumption, so each reset made the next share 1.6 times as large. The controllers now subtract the gap below the last fifth that the rows show (`TestSequenceResetsDoNotEnlargeShares`).
 
+**Faults that the tester of the fix found.**
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With 400 tables, an insert with an audit trigger took 14.5 ms. | Each change of `search_path` planned the check again, which parsed all shares. | The check pins its path, and reads one table's entry. | `field/function-with-search-path-slows-inserts.sh` |
+| `TRUNCATE ... RESTART IDENTITY` and a reload failed at each attempt. | Only a fifth of the share was left, and the rollback hid the overrun from the controllers. | That transaction continues at the share's start, or after the purged IDs. An overrun is recorded in a sequence, and doubles the next share. | `field/reload-after-restart-identity-always-fails.sh`, `TestReloadThatExceedsShareSucceedsAfterNextGrant` |
+
 **The same mistake elsewhere.** `pg_sequence_last_value` is NULL without `is_called`. The check of the order read that as the lowest position, so `setval(..., max(id) + 1, false)` on an idle target prevented a cutover.
 
-**Cost.** About 2 µs of CPU time for each `INSERT` statement into a table with a sequence: 11.8 to 12.5 µs, against 9.0 to 10.6 µs with the trigger disabled, in three alternating runs of 100,000 statements in one transaction, on PostgreSQL 18 and an overloaded machine.
-The upgrade locks each table with a sequence briefly. A reset still uses up a share.
+**Cost.** About 3 µs of CPU time for each `INSERT` statement into a table with a sequence: 11.2 to 13.4 µs, against 7.9 to 10.5 µs with the trigger disabled, in three alternating runs of 100,000 statements in one transaction, on PostgreSQL 18 and an overloaded machine.
+The upgrade locks each table with a sequence briefly. A reset still uses up a share, except that of a transaction's own `TRUNCATE`.
 
 **Not fixed.** `nextval` has no hook. A value is unchecked if the application draws it itself between the reset and the next insert or periodic check, or if its insert was already running at the reset.
 

@@ -1,6 +1,7 @@
 package fence_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -146,7 +147,7 @@ func TestInsertAfterSequenceResetGetsUnusedIDOfShare(t *testing.T) {
 				f.execute(f.app, "DELETE FROM ticket;"+ticketInsert)
 				f.execute(f.app, resetSQL+";"+ticketInsert+";"+ticketInsert)
 				require.Equal(t, "0", f.queryText(f.admin, countForeignIDsSQL), resetSQL)
-				require.True(t, f.hasLowReserve(), resetSQL)
+				require.Equal(t, !strings.HasPrefix(resetSQL, "TRUNCATE"), f.hasLowReserve(), resetSQL)
 				require.NoError(t, f.assignShares("cell-1"))
 			}
 		})
@@ -192,8 +193,21 @@ func TestSequenceResetsDoNotEnlargeShares(t *testing.T) {
 	f := newShareFixture(t, ticketTable)
 	initialSize := f.queryText(f.admin, "SELECT last_value - first_value FROM cellshift.sequence_share")
 	for range 4 {
-		f.execute(f.app, "TRUNCATE ticket RESTART IDENTITY;"+ticketInsert)
+		f.execute(f.app, "ALTER SEQUENCE ticket_id_seq RESTART;"+ticketInsert)
 		require.NoError(t, f.assignShares("cell-1"))
 		require.Equal(t, "0", f.queryText(f.admin, "SELECT count(*) FROM cellshift.sequence_share WHERE last_value - first_value > "+initialSize))
 	}
+}
+
+func TestReloadThatExceedsShareSucceedsAfterNextGrant(t *testing.T) {
+	t.Parallel()
+	f := newShareFixture(t, "CREATE TABLE ticket (id smallserial PRIMARY KEY, org_id bigint)")
+	rowCount := f.queryText(f.admin, "SELECT (last_value - first_value) * 3 / 2 FROM cellshift.sequence_share")
+	reloadSQL := "TRUNCATE ticket RESTART IDENTITY; INSERT INTO ticket (org_id) SELECT 1 FROM generate_series(1, " + rowCount + ")"
+	f.requireExceededShare(reloadSQL)
+	require.True(t, f.hasLowReserve())
+	require.NoError(t, f.assignShares("cell-1"))
+	require.False(t, f.hasLowReserve())
+	f.execute(f.app, reloadSQL)
+	require.Equal(t, "0", f.queryText(f.admin, countForeignIDsSQL))
 }

@@ -35,6 +35,9 @@ CREATE TABLE IF NOT EXISTS cellshift.purged_position (
     purged_value bigint NOT NULL
 );
 
+-- The OID of a sequence that has exceeded its share in a transaction whose rollback has undone that, or 0.
+CREATE SEQUENCE IF NOT EXISTS cellshift.exceeded_sequence MINVALUE 0;
+
 -- A migration creates the same sequence on every cell, and rows arrive before a controller
 -- has granted shares. Until then, each cell issues from its own 1/256 of the range below the shares.
 CREATE OR REPLACE FUNCTION cellshift.offset_sequences(relations oid[]) RETURNS void
@@ -126,6 +129,10 @@ BEGIN
     PERFORM cellshift.define_share_ends(cellshift.get_share_ends());
 END
 $$;
+-- An earlier release has not recorded its purges.
+SELECT cellshift.record_purged_positions()
+WHERE EXISTS (SELECT FROM cellshift.sequence_share) AND NOT EXISTS (SELECT FROM cellshift.purged_position) AND to_regproc('cellshift.get_share_ends') IS NOT NULL;
+
 -- The digest of this file, by which a later release replaces the functions.
 COMMENT ON FUNCTION cellshift.offset_sequences IS '@digest@';
 REVOKE ALL ON FUNCTION cellshift.offset_sequences, cellshift.offset_new_sequences, cellshift.wait_for_share_grant, cellshift.lock_shares,

@@ -138,7 +138,7 @@ func (l *ledger) allocateShares(surveys []*survey) (allocations []allocation, in
 				}
 			}
 			held := state.share
-			if !entry.isShareValid(state, lowerBound) || getDistance(state.position, held.last) < (held.last-held.first)/reserveDivisor {
+			if !entry.isShareValid(state, lowerBound) || state.needsLargerShare || getDistance(state.position, held.last) < (held.last-held.first)/reserveDivisor {
 				if granted, isGranted := entry.grantShare(state, lowerBound, hashRequest(current, state)); isGranted {
 					held = granted
 					l.synchronizeEntries(state)
@@ -307,7 +307,9 @@ func (e *ledgerEntry) grantShare(state *sequence, lowerBound ordinal, request ui
 // getShareSize returns twice the cell's recent consumption, within bounds.
 func (e *ledgerEntry) getShareSize(state *sequence) ordinal {
 	consumed := getDistance(state.start, state.position)
-	if state.share.contains(state.position) {
+	if state.needsLargerShare {
+		consumed = state.share.last - state.share.first
+	} else if state.share.contains(state.position) {
 		consumed = state.position - state.share.first - state.skippedCount
 	}
 	doubled := 2 * min(consumed, maxWideShareSize/2)

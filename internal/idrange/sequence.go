@@ -88,6 +88,8 @@ type sequence struct {
 	isShareOccupied bool
 	// skippedCount is the distance that the fence has advanced the sequence inside the share after a reset, as far as the rows show.
 	skippedCount ordinal
+	// needsLargerShare is true if a transaction has restarted the sequence, exceeded the share and rolled back.
+	needsLargerShare bool
 }
 
 type probe struct {

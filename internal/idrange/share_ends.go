@@ -89,6 +89,7 @@ func HasLowReserve(ctx context.Context, conn *pgx.Conn) (isLow bool, err error) 
 	batch.Queue(setLockTimeoutSQL, sequenceLockTimeout)
 	batch.Queue(`
 		SELECT COALESCE(bool_or((last_value::numeric - pg_sequence_last_value(to_regclass(sequence_name))) / (last_value::numeric - first_value) * $1 < 1), false)
+			OR COALESCE(pg_sequence_last_value(to_regclass('cellshift.exceeded_sequence')), 0) <> 0
 		FROM cellshift.sequence_share
 		WHERE sequence_name IN (SELECT jsonb_path_query(cellshift.get_share_ends(), '$.*.sequence_name') #>> '{}')`, reserveDivisor).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&isLow) })

@@ -44,6 +44,9 @@ func openSurvey(ctx context.Context, name domain.CellName, dsn domain.DSN, schem
 	if err = current.installObjects(ctx); err == nil {
 		err = current.readCell(ctx, schema, true)
 	}
+	if err == nil {
+		err = current.takeExceededSequence(ctx)
+	}
 	if err != nil {
 		pg.Close(current.conn)
 		return nil, err
@@ -78,6 +81,20 @@ func (s *survey) readCell(ctx context.Context, schema *tenancy.Schema, hasShareT
 		return err
 	}
 	return s.probeResets(ctx)
+}
+
+// takeExceededSequence reads and clears cellshift.exceeded_sequence. If no grant follows, the transaction's next attempt sets it again.
+func (s *survey) takeExceededSequence(ctx context.Context) error {
+	var name string
+	err := s.conn.QueryRow(ctx, `SELECT COALESCE((SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class WHERE oid = last_value::oid), ''),
+		setval('cellshift.exceeded_sequence', 0) FROM cellshift.exceeded_sequence WHERE last_value <> 0`).Scan(&name, nil)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	}
+	for _, state := range s.sequences {
+		state.needsLargerShare = state.name == name
+	}
+	return err
 }
 
 func (s *survey) installObjects(ctx context.Context) error {

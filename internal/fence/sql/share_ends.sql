@@ -47,6 +47,10 @@ BEGIN
     RETURN NULL;
 END $$;
 
+-- ALTER SEQUENCE takes a ShareRowExclusiveLock, and TRUNCATE ... RESTART IDENTITY an AccessExclusiveLock.
+CREATE OR REPLACE FUNCTION cellshift.holds_sequence_lock(sequence_oid oid, modes text[]) RETURNS boolean
+LANGUAGE sql AS 'SELECT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = sequence_oid AND mode = ANY (modes))';
+
 -- Repeats the check with the current shares, since a sequence jumps before its new share commits. Returns false, or raises the refusal.
 CREATE OR REPLACE FUNCTION cellshift.refuse_exceeded_share(root oid) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -65,8 +69,10 @@ BEGIN
         NULL;
     END;
     -- No controller can see this transaction's RESTART before its commit, so a repetition would fail as well. No cell has a share beyond granted_value.
-    IF sequence_oid IS NULL OR is_beyond_all_shares AND EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = sequence_oid AND mode = 'ShareRowExclusiveLock') THEN
+    IF sequence_oid IS NULL OR is_beyond_all_shares AND cellshift.holds_sequence_lock(sequence_oid, '{ShareRowExclusiveLock}') THEN
         RETURN false;
+    ELSIF cellshift.holds_sequence_lock(sequence_oid, '{ShareRowExclusiveLock, AccessExclusiveLock}') THEN
+        PERFORM setval(to_regclass('cellshift.exceeded_sequence'), sequence_oid::bigint); -- The rollback discards the position, but not this.
     END IF;
     RAISE EXCEPTION 'sequence % is past the end of this cell''s share, so another cell can have its values', sequence_oid::regclass
         USING ERRCODE = 'sequence_generator_limit_exceeded', HINT = 'Repeat the transaction when the controllers have granted a new share. `cellshift cell list` shows their errors.';
@@ -80,6 +86,7 @@ LANGUAGE sql STABLE RETURN format($sql$
 
 -- The sequences of root that are before their start_value, as after setval to max(id) or a RESTART, with the start of each share's last fifth. The earlier
 -- position is lost, but the controllers replace a share when a quarter of it is left, also before each move. So no other cell has a value of that fifth.
+-- After the transaction's own TRUNCATE ... RESTART IDENTITY, no row has a value after start_value, so the sequence continues there.
 CREATE OR REPLACE FUNCTION cellshift.list_reset_sequences(root oid) RETURNS TABLE (sequence_oid oid, new_position bigint)
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -96,7 +103,8 @@ BEGIN
             sequence_oid := share.oid;
             -- A multiple of the increment keeps the residue.
             new_position := old_position + share.seqincrement * ceil(greatest((share.start_value - old_position) / share.seqincrement + 1,
-                (share.last_value - (share.last_value::numeric - share.first_value) / 5 - old_position) / share.seqincrement));
+                CASE WHEN NOT cellshift.holds_sequence_lock(share.oid, '{AccessExclusiveLock}')
+                    THEN (share.last_value - (share.last_value::numeric - share.first_value) / 5 - old_position) / share.seqincrement END));
             RETURN NEXT;
         END IF;
     END LOOP;
@@ -117,32 +125,25 @@ BEGIN
     END IF;
 END $$;
 
--- Maps a table's OID to {sequence, lowest value, highest value} for each of its sequences: the positions that are not before its share.
-CREATE OR REPLACE FUNCTION cellshift.parse_share_starts(share_ends jsonb) RETURNS jsonb
-LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-BEGIN
-    RETURN (SELECT jsonb_object_agg(key, (
-        SELECT array_agg(CASE WHEN is_descending THEN ARRAY[oid::bigint, '-9223372036854775808', start_value] ELSE ARRAY[oid::bigint, start_value, 9223372036854775807] END)::text
-        FROM cellshift.list_table_shares(value) WHERE start_value IS NOT NULL)) FROM jsonb_each(share_ends));
-END $$;
-
--- False if advance_reset_sequences has nothing to do. This runs with the writer's search_path.
+-- False if advance_reset_sequences has nothing to do. It runs no query. With the writer's search_path, each change of that would parse all shares again.
 CREATE OR REPLACE FUNCTION cellshift.may_have_reset_sequence(root oid) RETURNS boolean
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    share_starts pg_catalog.int8[] := pg_catalog.jsonb_object_field_text(cellshift.parse_share_starts(cellshift.get_share_ends()), root::pg_catalog.text)::pg_catalog.int8[];
-    share_start pg_catalog.int8[];
-    last_value pg_catalog.int8;
+    table_ends jsonb := cellshift.get_share_ends() -> root::text;
+    share jsonb;
+    sequence_oid oid;
+    distance numeric;
 BEGIN
-    IF share_starts IS NOT NULL THEN
-        FOREACH share_start SLICE 1 IN ARRAY share_starts LOOP
-            -- It is NULL after a RESTART.
-            last_value := CASE WHEN pg_catalog.has_table_privilege(share_start[1]::pg_catalog.oid, 'SELECT') THEN pg_catalog.pg_sequence_last_value(share_start[1]::pg_catalog.oid) END;
-            IF (last_value OPERATOR(pg_catalog.>=) share_start[2] AND last_value OPERATOR(pg_catalog.<=) share_start[3]) IS NOT TRUE THEN
-                RETURN true;
-            END IF;
-        END LOOP;
-    END IF;
+    FOR share_index IN 0 .. coalesce(jsonb_array_length(table_ends), 0) - 1 LOOP
+        share := table_ends -> share_index;
+        sequence_oid := (share ->> 'sequence_oid')::oid;
+        -- It is also NULL after a RESTART.
+        distance := CASE WHEN sequence_oid::regclass::text = share ->> 'sequence_name' AND has_table_privilege(sequence_oid, 'SELECT')
+            THEN pg_sequence_last_value(sequence_oid) - coalesce(share -> 'purged_value', share -> 'first_value')::numeric END;
+        IF (CASE WHEN (share -> 'is_descending')::boolean THEN distance <= 0 ELSE distance >= 0 END) IS NOT TRUE THEN
+            RETURN true;
+        END IF;
+    END LOOP;
     RETURN false;
 END $$;
 
