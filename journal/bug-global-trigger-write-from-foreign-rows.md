@@ -17,15 +17,13 @@
 | Refuse the write if the trigger has read an owned table | Locks and statistics name the table, not the tenant. An ordinary counter trigger reads `member`, and the refusal would stop a replica. |
 | Apply the unmatched write on the owner | A lagging copy also makes writes that the owner rightly omits, such as a decrement for a member who has left since. |
 | Compare keys and values | Sequences, clocks and `current_user` differ between cells, so every audit row would be a conflict. |
+| Compare an updated value if both cells began with an equal row, and only deterministic triggers name its column | Built and undone. It reported `sharing/trigger-write-with-other-text-value-is-not-reported`. But the check of that fix showed that the other rows which a trigger reads lag on an old copy. An ordinary recomputed column was then a conflict, whose remedy would store the stale value (`sharing/lagging-copy-causes-false-trigger-conflict`). |
 | Record on a move's target too | The tenant never had those neighbours, so nothing is lost there, and a partial copy would cause false conflicts. |
 
 ## Still open
 
 - The write is kept, not applied.
-- The comparison has the numbers of inserted and deleted rows, and each updated column with its numeric difference. It misses a write that the owner makes to another row of that table.
-- Other updated values are compared if both cells began with an equal row, and only deterministic triggers name the column (`sharing/trigger-write-with-other-text-value-is-not-reported`, `TestOtherValueIsAConflictIfTheTriggerIsDeterministic`).
-  That costs one query of the triggers' sources for each comparison. Any one common result suffices, because an exempt copy starts each of several deletions from the same row.
-  A trigger that also calls `now()` can pass it to any column through a variable, so its values stay uncompared (`sharing/other-value-of-trigger-with-clock-is-not-reported`, an expected failure).
+- The comparison has the numbers of inserted and deleted rows, and each updated column with its numeric difference. It misses a write that the owner makes with another value, or to another row of that table.
 - After the purge, an `UPDATE` matches no row, so nothing is recorded. That is so for any statement that joins two tenants on different cells.
 
 ## Regressions that a tester found

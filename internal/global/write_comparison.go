@@ -33,8 +33,6 @@ type triggerWrite struct {
 	effects      []writeEffect
 	// results has, by column, the value after an UPDATE. For an owner's write it has only the unchanged columns.
 	results map[string]writeResult
-	// assignments has the digests of the changed values that have no numeric difference, and that only deterministic triggers assign.
-	assignments map[assignmentTarget][sha256.Size]byte
 }
 
 // writeResult is the value of a column after an UPDATE.
@@ -49,11 +47,10 @@ type effectCounts struct {
 	replicated, total map[writeEffect]int
 	// isUnchanged is true for a value that an owner's row had both before and after an UPDATE. The owner can have assigned it.
 	isUnchanged map[writeResult]bool
-	ownerValues assignedValues
 }
 
 func newEffectCounts() effectCounts {
-	return effectCounts{map[writeEffect]int{}, map[writeEffect]int{}, map[writeResult]bool{}, assignedValues{}}
+	return effectCounts{map[writeEffect]int{}, map[writeEffect]int{}, map[writeResult]bool{}}
 }
 
 // CompareTriggerWrites deletes the recorded writes to departed tenants that their owners have made too, and marks the others as conflicts.
@@ -108,10 +105,6 @@ func collectTriggerWrites(ctx context.Context, cells []pg.Querier, timeout time.
 }
 
 func readTriggerWrites(ctx context.Context, cell pg.Querier, isReplicated map[writeID]bool) ([]triggerWrite, error) {
-	isDeterministic, err := readDeterministicNames(ctx, cell)
-	if err != nil {
-		return nil, err
-	}
 	rows, _ := cell.Query(ctx, `SELECT id::text, is_owner, tenant, table_name, CASE WHEN old_row IS NULL THEN 'INSERT' WHEN new_row IS NULL THEN 'DELETE' ELSE 'UPDATE' END,
 		column_names, numeric_column_names, coalesce(old_row, ''), coalesce(new_row, '')
 		FROM cellshift.global_trigger_write WHERE NOT is_conflict ORDER BY created_at`) // CollectRows reports the error.
@@ -127,14 +120,12 @@ func readTriggerWrites(ctx context.Context, cell pg.Querier, isReplicated map[wr
 		err = row.Scan(&write.id, &write.isOwner, &effect.tenant, &effect.table, &effect.operation, &columnNames, &numericColumnNames, &oldRow, &newRow)
 		write.isReplicated = isReplicated[write.id]
 		write.addEffects(effect, columnNames, numericColumnNames, convertRecordFields(oldRow), convertRecordFields(newRow))
-		oldRowDigest := sha256.Sum256([]byte(oldRow))
-		write.addAssignments(oldRowDigest, columnNames, convertRecordFields(newRow), isDeterministic)
 		// An exempt copy skips its writes, so a repeated assignment differs from the same old row each time. On the owner only the first one does.
 		write.effects = slices.DeleteFunc(write.effects, func(effect writeEffect) bool {
 			if write.isOwner || effect.column == "" || effect.difference != "" {
 				return false
 			}
-			key := assignment{effect, oldRowDigest}
+			key := assignment{effect, sha256.Sum256([]byte(oldRow))}
 			assignmentCounts[key]++
 			return assignmentCounts[key] > 1
 		})
@@ -181,7 +172,6 @@ func (counts effectCounts) addOwnerWrites(writes []triggerWrite) (replicatedIDs 
 		if !write.isOwner {
 			continue
 		}
-		counts.ownerValues.addAssignments(write)
 		for _, result := range write.results {
 			counts.isUnchanged[result] = true
 		}
@@ -200,12 +190,7 @@ func (counts effectCounts) addOwnerWrites(writes []triggerWrite) (replicatedIDs 
 
 // matchWrites pairs each effect of one cell's writes to departed tenants with one of an owner. A write in neither result awaits the next comparison.
 func (counts effectCounts) matchWrites(writes []triggerWrite) (matchedIDs, conflictIDs []writeID) {
-	usedCounts, values := map[writeEffect]int{}, assignedValues{}
-	for _, write := range writes {
-		if !write.isOwner {
-			values.addAssignments(write)
-		}
-	}
+	usedCounts := map[writeEffect]int{}
 	for _, write := range writes {
 		if write.isOwner {
 			continue
@@ -218,10 +203,9 @@ func (counts effectCounts) matchWrites(writes []triggerWrite) (matchedIDs, confl
 				return usedCounts[effect] > available[effect] && !counts.isUnchanged[write.results[effect.column]]
 			})
 		}
-		hasOtherValue := values.contradictsOwner(write, counts.ownerValues)
-		if !hasOtherValue && !exceedsCounts(counts.replicated) {
+		if !exceedsCounts(counts.replicated) {
 			matchedIDs = append(matchedIDs, write.id)
-		} else if hasOtherValue || write.isReplicated && exceedsCounts(counts.total) {
+		} else if write.isReplicated && exceedsCounts(counts.total) {
 			conflictIDs = append(conflictIDs, write.id)
 		}
 	}

@@ -5,10 +5,10 @@
 . "$(dirname "$0")/global_fixture.bash"
 start_cluster
 create_global_fixture
-run_on_cells "ALTER TABLE org ADD reward text, ADD updated_at timestamptz;
+run_on_cells "ALTER TABLE org ADD reward text;
   CREATE TABLE referral(id bigint PRIMARY KEY, org int NOT NULL, invitee bigint, reward text);
   CREATE FUNCTION assign_reward() RETURNS trigger LANGUAGE plpgsql AS \$\$ BEGIN
-    UPDATE org SET reward = coalesce((SELECT referral.reward FROM referral WHERE invitee = OLD.id), 'none') ${extra_assignment:-}
+    UPDATE org SET reward = coalesce((SELECT referral.reward FROM referral WHERE invitee = OLD.id), 'none')
       WHERE id IN (SELECT member.org FROM member WHERE user_id = OLD.id); RETURN OLD; END \$\$;
   CREATE TRIGGER assign_reward BEFORE DELETE ON users FOR EACH ROW EXECUTE FUNCTION assign_reward()"
 referrer=2; [ "${CONTROL:-0}" = 1 ] && referrer=1
