@@ -10,6 +10,8 @@
 
 **Rejected.** An image at the adoption would undo a backfill of rows that the tenant never touched. Failing the move at the first change would refuse a counter in a seeded tag.
 
-**Cost and limits.** Two more statements in a transfer of a `shared` table, and one transaction for each restored row. A row that the table now refuses, as when a resident has taken its unique value or it is in a cycle of references, is kept in `cellshift.copy_audit_difference`. A restored row lacks a backfill that followed the tenant's change.
+**Cost and limits.** Two more statements in a transfer of a `shared` table, and one savepoint for each restored row. A row that the table now refuses, as when a resident has taken its unique value, is kept in `cellshift.copy_audit_difference`. A restored row lacks a backfill that followed the tenant's change.
 
 **Test.** In `test/bugs/sharing`: `abort-keeps-changes-of-adopted-seed-row.sh`, `abort-restores-adopted-rows-after-migration.sh`.
+
+**A fault of this fix,** found by its tester. Each row was checked at its insertion, so none of a cycle could be the first. All are now inserted in one transaction and checked at its end (`abort-deletes-adopted-rows-with-cyclic-references.sh`).

@@ -19,7 +19,7 @@
 
 **Cost.** Only for tables with such an index: five evaluations of each row before the cutover, again after a mover's restart, and four more round trips beside the final round.
 
-**A parameter of a C function** showed in neither a variant nor the source (`index-entry-depends-on-parameter-of-c-function`, `index-entry-depends-on-parameter-of-extension`). `quote_all_identifiers` is now a variant. And every row of every such B-tree is looked up after all: the lookup reads at most 100 entries of a value, and only a shorter list without the row is a violation. That costs three more transactions for each batch, also beside the final round.
+**A parameter of a C function** showed in neither a variant nor the source (`index-entry-depends-on-parameter-of-c-function`, `index-entry-depends-on-parameter-of-extension`). `quote_all_identifiers` is now a variant. And every row of every such B-tree is looked up after all: the lookup reads at most 100 entries of a value, and only a shorter list without the row is a violation. That costs three more transactions for each batch, also beside the final round. Its tester found a false refusal: `GROUP BY` used the equality of `citext`, and the lookup that of `text`. Rows are now grouped by their binary value (`index-with-citext-column-blocks-move`).
 
 **What remains.** Such a dependency in a predicate, in another kind of index, or with a value of 100 entries or more (`hash-index-entry-depends-on-parameter-of-extension`, an expected failure). SQL cannot read an index's entry for a given row, and refusing every function that calls an extension would refuse the usual trigram index on `unaccent`.
 

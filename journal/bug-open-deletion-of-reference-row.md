@@ -27,3 +27,5 @@ Its tester found the first, and its fixer the others.
 **Cost.** Two more round trips in the pause for a schema with a foreign key to a `reference` table, three with one to `local` or built-in rows, and four with both.
 
 **Rejected.** An assertion in the drain record would take no round trip. But a record does not say whether it is a deletion, so frequent updates of a `reference` table would abort every attempt.
+
+**A fault of the last fix,** found by its tester. It locked all of a small `local` table that was equal on both cells, so a resident's `FOR UPDATE` of any row delayed the cutover. Such a table is now checked by key, which costs a read of each chunk (`locked-local-row-prevents-cutover`).

@@ -2,14 +2,21 @@ package cleanup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/assignment"
+	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 )
+
+type keysByTable = map[transfer.Side][]changelog.Key
+
+var errViolatingRows = errors.New("a restored row violates a constraint")
 
 // restoreAdoptedRows gives the cell back its own version of the adopted rows that the import has changed. It must follow the deletion of the tenant's
 // rows, and precede the release of their keys. A row that the table now refuses becomes a record of cellshift.copy_audit_difference.
@@ -20,15 +27,21 @@ func (purge Purge) restoreAdoptedRows(ctx context.Context) error {
 			return fmt.Errorf("discard the images of adopted rows: %w", err)
 		}
 	}
-	// Each pass can insert the rows that others reference.
-	for isDone := false; !isDone; {
-		isDone = true
-		for _, table := range assignment.ListTables(purge.Schema) {
-			hasRestored, err := purge.restoreTableRows(ctx, transfer.Side{Table: table, Tenant: purge.Lease.Tenant})
-			if err != nil {
-				return fmt.Errorf("restore the adopted rows of %s: %w", table.Name, err)
-			}
-			isDone = isDone && !hasRestored
+	saved := keysByTable{}
+	for _, table := range assignment.ListTables(purge.Schema) {
+		side := transfer.Side{Table: table, Tenant: purge.Lease.Tenant}
+		keys, err := side.ListSavedKeys(ctx, purge.Pool)
+		if err != nil {
+			return fmt.Errorf("list the adopted rows of %s: %w", table.Name, err)
+		}
+		if len(keys) > 0 {
+			saved[side] = keys
+		}
+	}
+	for isDone := len(saved) == 0; !isDone; {
+		err := transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error { return insertSavedRows(ctx, conn, saved) })
+		if isDone = err == nil; !isDone && !errors.Is(err, errViolatingRows) {
+			return fmt.Errorf("restore the adopted rows: %w", err)
 		}
 	}
 	return transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
@@ -40,22 +53,32 @@ func (purge Purge) restoreAdoptedRows(ctx context.Context) error {
 	})
 }
 
-func (purge Purge) restoreTableRows(ctx context.Context, side transfer.Side) (hasRestored bool, err error) {
-	keys, err := side.ListSavedKeys(ctx, purge.Pool)
-	if err != nil || len(keys) == 0 {
-		return false, err
-	}
-	var contexts map[uint32]pg.ExpressionContext
-	err = purge.Pool.Use(ctx, func(conn *pgx.Conn) (err error) {
-		contexts, err = pg.ReadExpressionContexts(ctx, conn)
+// insertSavedRows checks the rows only after all insertions, since they can reference each other. It removes the keys of those that fail from saved, and returns errViolatingRows.
+func insertSavedRows(ctx context.Context, conn *pgx.Conn, saved keysByTable) (result error) {
+	contexts, err := pg.ReadExpressionContexts(ctx, conn)
+	if err != nil {
 		return err
-	})
-	for index := 0; index < len(keys) && err == nil; index++ {
-		err = transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
-			isRestored, err := side.RestoreAdoptedRow(ctx, conn, keys[index], contexts[side.OID])
-			hasRestored = hasRestored || isRestored
-			return err
-		})
 	}
-	return hasRestored, err
+	restored := keysByTable{}
+	for side, keys := range saved {
+		for _, key := range keys {
+			isRestored, err := side.RestoreAdoptedRow(ctx, conn, key, contexts[side.OID])
+			if err != nil {
+				return fmt.Errorf("table %s: %w", side.Name, err)
+			}
+			if isRestored {
+				restored[side] = append(restored[side], key)
+			}
+		}
+	}
+	for side, keys := range restored {
+		violating, err := side.ListViolatingKeys(ctx, conn, keys)
+		if err != nil {
+			return fmt.Errorf("table %s: %w", side.Name, err)
+		}
+		if len(violating) > 0 {
+			saved[side], result = slices.DeleteFunc(keys, func(key changelog.Key) bool { return slices.Contains(violating, key) }), errViolatingRows
+		}
+	}
+	return result
 }

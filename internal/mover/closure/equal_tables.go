@@ -18,6 +18,9 @@ func (checker *Checker) findEqualTables(ctx context.Context) error {
 	var tables []*tenancy.Table
 	var comparisons []comparison
 	for _, table := range checker.Source.Schema.Tables {
+		if table.Kind == tenancy.KindLocal && slices.ContainsFunc(table.ReferencedBy, isEnforcedForTenant) {
+			continue // WaitForRemovals needs the referenced keys.
+		}
 		var columns []tenancy.Column
 		for _, reference := range table.ReferencedBy {
 			if reference.Child.Kind == tenancy.KindOwned && !reference.AllowsDangling {

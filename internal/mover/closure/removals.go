@@ -27,11 +27,6 @@ func (checker *Checker) HasReferenceTableKeys() bool {
 
 // listUnfencedSelections returns the FROM and WHERE clauses for the target's local and built-in rows that the tenant's foreign keys can name.
 func (checker *Checker) listUnfencedSelections() (selections []string) {
-	for _, table := range checker.Target.Schema.Tables {
-		if table.Kind == tenancy.KindLocal && checker.isEqual[table.Name] && slices.ContainsFunc(table.ReferencedBy, isEnforcedForTenant) {
-			selections = append(selections, "FROM "+table.GetRelation()+" "+alias)
-		}
-	}
 	for reference, keys := range checker.resolved.getEqualKeys() {
 		parent := checker.Target.Schema.GetTable(reference.Parent.Name)
 		if parent != nil && isEnforcedForTenant(reference) && (parent.Kind == tenancy.KindLocal || parent.Kind == tenancy.KindOwned) {

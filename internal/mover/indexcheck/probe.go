@@ -150,8 +150,9 @@ func (probe indexProbe) lookUpRows(ctx context.Context, isNull []bool, isPresume
 	}
 	maxEntryCount, resultSQL := probe.checker.maxEntryCount, `SELECT NOT EXISTS (SELECT location FROM cellshift_row EXCEPT (SELECT found.ctid FROM (SELECT DISTINCT @columns@ FROM cellshift_row) entry,
 		LATERAL (SELECT ctid FROM ONLY @table@ WHERE @predicate@ AND @matches@ OFFSET 0) found LIMIT NULLIF(@max_entry_count@, 0)));`
-	if isPresumed {
-		maxEntryCount, resultSQL = frequentEntryCount, `SELECT NOT EXISTS (SELECT FROM (SELECT @columns@, pg_catalog.array_agg(location) AS cellshift_locations FROM cellshift_row GROUP BY @columns@) entry,
+	if isPresumed { // A group has one binary value, because = can be stricter than the equality of its type.
+		maxEntryCount, resultSQL = frequentEntryCount, `SELECT NOT EXISTS (SELECT FROM (SELECT @columns@, pg_catalog.array_agg(location) AS cellshift_locations
+				FROM cellshift_row GROUP BY @columns@, pg_catalog.record_send(ROW(@columns@))) entry,
 			LATERAL (SELECT ARRAY(SELECT ctid FROM ONLY @table@ WHERE @predicate@ AND @matches@ LIMIT @max_entry_count@) OFFSET 0) found(locations)
 			WHERE pg_catalog.cardinality(locations) < @max_entry_count@ AND NOT pg_catalog.arraycontains(locations, cellshift_locations));`
 	}

@@ -2,10 +2,12 @@ package replicate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
@@ -15,8 +17,8 @@ import (
 // checkOpenRemovals is a cutover gate.
 func (run *run) checkOpenRemovals(ctx context.Context) (*waitReason, error) {
 	err := run.closure.checker.Load().WaitForRemovals(ctx)
-	if pg.HasCode(err, pgerrcode.LockNotAvailable) {
-		return newWaitReason("a transaction to end: an open transaction on %s has deleted or locked a local or built-in row that the tenant can reference", run.target.Name), nil
+	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && serverError.Code == pgerrcode.LockNotAvailable {
+		return newWaitReason("a transaction to end: an open transaction on %s has deleted or locked a local or built-in row that the tenant references (timeout %s)", run.target.Name, serverError.Where), nil
 	}
 	return nil, err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -63,23 +64,25 @@ func (side Side) RestoreAdoptedRow(ctx context.Context, conn *pgx.Conn, key chan
 	if err != nil || columns == "" {
 		return false, err
 	}
-	violations, err := side.ListViolationPredicates(ctx, conn)
-	if err != nil {
-		return false, err
-	}
 	scope = scope.WithoutSetting("lc_monetary") // The input of money must have the settings of the output.
-	tag, err := conn.Exec(ctx, pg.FormatSQL(`SAVEPOINT insertion; @enter@
-		INSERT INTO @table@ (@columns@) OVERRIDING SYSTEM VALUE VALUES (@values@); @leave@ SELECT @violating@`, pg.Operands{
-		"enter": scope.GetEnterSQL(), "leave": scope.GetLeaveSQL(), "table": side.Name.Quote(), "columns": columns, "values": values,
-		"violating": side.getFromSQL(side.GetAssignmentKeyMatch(Alias, pg.QuoteArray(key.GetValues())+"::text[]") +
-			" AND (" + strings.Join(append(slices.Collect(maps.Values(violations)), "false"), " OR ") + ")"),
+	_, err = conn.Exec(ctx, pg.FormatSQL(`SAVEPOINT insertion; @enter@
+		INSERT INTO @table@ (@columns@) OVERRIDING SYSTEM VALUE VALUES (@values@); @leave@ DELETE @record@; RELEASE insertion`, pg.Operands{
+		"enter": scope.GetEnterSQL(), "leave": scope.GetLeaveSQL(), "table": side.Name.Quote(), "columns": columns, "values": values, "record": recordSQL,
 	}))
-	if IsDataError(err) || pg.HasCode(err, pgerrcode.UniqueViolation, pgerrcode.ExclusionViolation) || err == nil && tag.RowsAffected() > 0 {
-		_, err = conn.Exec(ctx, "ROLLBACK TO insertion")
+	if IsDataError(err) || pg.HasCode(err, pgerrcode.UniqueViolation, pgerrcode.ExclusionViolation) {
+		_, err = conn.Exec(ctx, "ROLLBACK TO insertion; RELEASE insertion")
 		return false, err
-	}
-	if err == nil {
-		_, err = conn.Exec(ctx, "DELETE "+recordSQL)
 	}
 	return err == nil, err
+}
+
+// ListViolatingKeys returns those keys of restored rows that fail a check which the replica role has skipped.
+func (side Side) ListViolatingKeys(ctx context.Context, conn *pgx.Conn, keys []changelog.Key) ([]changelog.Key, error) {
+	violations, err := side.ListViolationPredicates(ctx, conn)
+	if err != nil || len(violations) == 0 {
+		return nil, err
+	}
+	values := sliceutil.Map(keys, func(key changelog.Key) string { return "(" + pg.QuoteArray(key.GetValues()) + "::text[])" })
+	return collectKeys(ctx, conn, fmt.Sprintf("SELECT restored.key FROM (VALUES %s) restored(key) WHERE EXISTS (SELECT %s)", strings.Join(values, ", "),
+		side.getFromSQL(side.GetAssignmentKeyMatch(Alias, "restored.key")+" AND ("+strings.Join(slices.Collect(maps.Values(violations)), " OR ")+")")))
 }
