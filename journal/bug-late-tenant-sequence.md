@@ -14,8 +14,9 @@
 
 ## A session without a tenant
 
-The fence now stores the tenancy file's entries under `sequences`, and takes the tenant from the new sequence's name too. While the old copy receives reverse replication, the sequence is created exhausted
-instead of refused, because a revert's printed remedy can ask the operator to create it there. A sealed or purged cell refuses it like any write of the tenant.
+The fence now stores the tenancy file's entries under `sequences`, and takes the tenant from the new sequence's name too. A cell with the old copy creates the sequence exhausted, and a purged cell refuses it.
+The first version also refused it on a sealed copy. Its tester showed that this failed a migration that creates one sequence per row of the root table (`migrations/migration-creates-sequence-of-departed-tenant.sh`).
+That script still fails in one check: under `cellshift migrate` the sequence is not exhausted. Exhausting it would fail the usual backfill, and doing so at the migration's end was not tried.
 The test is `histories/late-sequence-of-session-without-tenant-stays-behind.sh`.
 
 ## The refusal was `P0004`

@@ -32,6 +32,8 @@ Positions past the share are now refused up to the end of the last share of any 
 The upgrade locks each table with a sequence briefly. A reset still uses up a share, except that of a transaction's own `TRUNCATE`.
 
 **Not fixed.** `nextval` has no hook. A value is unchecked if the application draws it itself between the reset and the next insert or periodic check, or if its insert was already running at the reset.
+The tester of the fix showed three more cases (`documented/recreated-sequence-issues-other-cells-ids.sh`): a sequence that is recreated has no share yet, and no trigger fires if it is disabled or in replica role.
+Firing in replica role was rejected by reasoning, since the mover's inserts would then lock and set sequences.
 
 **Tests.** Under test/bugs/clients: `sequence-reset-*.sh`, `insert-after-own-sequence-restart-gets-other-cells-id.sh`, and the expected failure `nextval-after-sequence-reset-returns-other-cells-id.sh`.
 `TestInsertAfterSequenceResetGetsUnusedIDOfShare`, `TestInsertInDistantShareOfOtherCellIsRefused`, `TestCheckOrderReadsPositionThatIsNotCalled`.

@@ -54,6 +54,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     tenant_key text;
     current_state text;
+    was_exporting boolean;
 BEGIN
     FOR tenant_key IN
         SELECT cellshift.get_checked_tenant() WHERE cellshift.get_checked_tenant() IS NOT NULL
@@ -62,9 +63,13 @@ BEGIN
             AND (SELECT format('%I.%I', nspname, relname) FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = sequence_oid)
                 IN (SELECT cellshift.list_sequence_names(tenant))
     LOOP
+        was_exporting := cellshift.get_state(tenant_key) = 'exporting';
         current_state := cellshift.lock_tenant(tenant_key);
-        IF current_state = 'importing' AND tenant_key IS DISTINCT FROM cellshift.get_checked_tenant() THEN
-            -- An operator can have to create it for a revert, whose cutover gives it the owner's position.
+        IF current_state IN ('importing', 'sealed') AND tenant_key IS DISTINCT FROM cellshift.get_checked_tenant() AND NOT was_exporting THEN
+            -- A migration can create one for each row of the root table. A revert gives it the owner's position, and an aborted attempt its start.
+            INSERT INTO cellshift.exhausted_sequence
+            SELECT tenant, sequence_oid::regclass::text, sealed_attempt, seqstart, false FROM cellshift.lease, pg_sequence
+            WHERE tenant = tenant_key COLLATE "C" AND sealed_attempt IS NOT NULL AND seqrelid = sequence_oid ON CONFLICT DO NOTHING;
             PERFORM setval(sequence_oid, cellshift.get_sequence_limit(sequence_oid::regclass::text));
         ELSIF current_state NOT IN ('active', 'exporting') THEN
             PERFORM cellshift.raise_refusal(tenant_key, current_state);
