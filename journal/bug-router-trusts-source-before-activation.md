@@ -13,4 +13,7 @@ A router with current routes asks no other cell, since a hung one would delay it
 
 **Cost.** If a source restarts during an attempt, before its seal, routers refuse all its tenants until a mover or controller ends that attempt. Routers and cells of an earlier release lack the check.
 
+**Open.** The independent check showed that cost after a plain restart, with the mover and all controllers down (`test/bugs/ownership/restart-during-freeze-stops-neighbours.sh`, an expected failure). The fix was kept, since the old bug lost writes.
+Ignoring an attempt without a drain record would be unsafe: the seal is concurrent with that record, which can still arrive. A router would have to void the attempt, and has that right only with a token from the seal.
+
 **Tests.** `test/bugs/documented/source-restored-before-activation-serves-router.sh` loses both rows without the fix. `spec/confirmation.pml` has the guards `CHECK_BEGUN_ATTEMPT` and `READ_ATTEMPT_FIRST`.
