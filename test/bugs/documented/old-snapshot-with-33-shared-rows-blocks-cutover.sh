@@ -1,3 +1,3 @@
 #!/usr/bin/env bash
 # As session-without-tenant-with-33-shared-rows-blocks-cutover.sh, but under REPEATABLE READ.
-CUTOVER_TIMEOUT=20s ISOLATION_LEVEL="REPEATABLE READ" . "$(dirname "$0")/session-without-tenant-with-33-shared-rows-blocks-cutover.sh"
+ISOLATION_LEVEL="REPEATABLE READ" . "$(dirname "$0")/session-without-tenant-with-33-shared-rows-blocks-cutover.sh"

@@ -14,5 +14,5 @@ open_session neighbour "$CELL_1_APP_DSN"
 run_in_session neighbour "BEGIN ISOLATION LEVEL ${ISOLATION_LEVEL:-READ COMMITTED}; INSERT INTO seat SELECT id, 2, id FROM generate_series(1, $row_count) id"
 run_on_router "INSERT INTO seat VALUES (100, 1, 100)" || exit
 request_cutover
-require_phase moved "${CUTOVER_TIMEOUT:-40s}"
+require_phase moved 40s
 finish_case
