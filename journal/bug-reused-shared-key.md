@@ -26,3 +26,5 @@
 **Test.** `sharing/reused-*.sh`, and `internal/fence/reused_keys_test.go`.
 
 **Two more symptoms,** found by a tester of the earlier code. If the tenant that reused the key was moving too, its row stayed behind, or its move failed, until the other move's next round (`reused-shared-key-of-paused-move-*.sh`).
+
+**A regression, fixed.** Only a write without a tenant took the new lock, so `check_owner`, a write and `RESET ALL` left an earlier row without a creator. Every write of a moving tenant takes it now (`reset-all-loses-creator-of-shared-row.sh`).

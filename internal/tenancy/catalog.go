@@ -271,6 +271,7 @@ func (relation *relation) chooseKey() {
 	for _, key := range relation.candidateKeys {
 		if key.isNotNull() {
 			relation.Key, relation.KeyIsUnique, relation.keyOperators = key.columns, true, key.Operators
+			relation.KeyIsDeferrable = key.Deferrable
 			return
 		}
 	}

@@ -123,6 +123,8 @@ type Table struct {
 	KeyIsUnique bool
 	// KeyIsAmbiguous is true if Key is empty, or if the table has unique keys, and Key includes none of them.
 	KeyIsAmbiguous bool
+	// KeyIsDeferrable is true if two rows can have one unique Key within a transaction.
+	KeyIsDeferrable bool
 	// OwnerColumns has every column of this table that its rule reads.
 	OwnerColumns      []Column
 	Parents, Children []*ParentLink

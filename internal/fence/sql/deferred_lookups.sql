@@ -18,6 +18,10 @@ BEGIN
     RETURN NOT EXISTS (SELECT FROM pg_stat_get_subscription(NULL) WHERE pid = pg_backend_pid());
 END $$;
 
+-- A transaction can become read-only after its writes. Its deferred checks then leave their unlogged entries, which nothing reads.
+CREATE OR REPLACE FUNCTION cellshift.is_transaction_read_only() RETURNS boolean
+LANGUAGE sql STABLE RETURN current_setting('transaction_read_only')::boolean;
+
 -- Returns true if the row has no assignment, and the commit will check it again. Otherwise the caller must take a lock.
 CREATE OR REPLACE FUNCTION cellshift.defer_lookup(relation_name text, row_key text[], lock_key bigint) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -52,7 +56,9 @@ DECLARE
     entry text[];
     assignee text;
 BEGIN
-    DELETE FROM cellshift.pending_lookup WHERE ctid = NEW.ctid;
+    IF NOT cellshift.is_transaction_read_only() THEN
+        DELETE FROM cellshift.pending_lookup WHERE ctid = NEW.ctid;
+    END IF;
     IF current_setting('cellshift.deferral_token') <> NEW.token THEN
         RAISE EXCEPTION 'this transaction has reset its settings after it used more than 32 shared rows'
             USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', HINT = 'Commit before RESET ALL.';

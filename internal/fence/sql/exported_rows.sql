@@ -51,9 +51,9 @@ BEGIN
             END IF;
         END IF;
     END IF;
+    FOUND := cellshift.record_written_tenant(tenant_key);
     -- A routed write does not initialize the larger expression.
     IF (tenant_key OPERATOR(pg_catalog.=) pg_catalog.current_setting('cellshift.checked_tenant', true)) IS NOT TRUE THEN
-        FOUND := cellshift.record_written_tenant(tenant_key);
         FOUND := cellshift.record_unguarded_write(tenant_key);
     END IF;
     IF links IS NOT NULL THEN

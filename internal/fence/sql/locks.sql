@@ -28,7 +28,7 @@ LANGUAGE sql IMMUTABLE RETURN hashtextextended(lock_name, 4);
 CREATE OR REPLACE FUNCTION cellshift.get_removal_lock(tenant_key text) RETURNS bigint
 LANGUAGE sql IMMUTABLE RETURN cellshift.get_named_lock('reference removal ' || tenant_key COLLATE "C");
 
--- Held in shared mode by a transaction that has written a row of the exporting tenant without naming it. Its write lock has other causes too.
+-- Held in shared mode by a transaction that has written a row of the exporting tenant. Its write lock has other causes too.
 CREATE OR REPLACE FUNCTION cellshift.get_written_tenant_lock(tenant_key text) RETURNS bigint
 LANGUAGE sql IMMUTABLE RETURN cellshift.get_named_lock('written tenant ' || tenant_key COLLATE "C");
 

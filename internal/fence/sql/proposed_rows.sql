@@ -110,7 +110,9 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enab
 DECLARE
     row_keys text[];
 BEGIN
-    DELETE FROM cellshift.proposed_row WHERE ctid = NEW.ctid;
+    IF NOT cellshift.is_transaction_read_only() THEN
+        DELETE FROM cellshift.proposed_row WHERE ctid = NEW.ctid;
+    END IF;
     IF current_setting('cellshift.skipped_row_count') = '0' THEN
         RETURN NULL;
     END IF;

@@ -128,7 +128,9 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enab
 DECLARE
     tenant_key text := coalesce(NEW.creator, cellshift.get_checked_tenant());
 BEGIN
-    DELETE FROM cellshift.pending_creator WHERE ctid = NEW.ctid;
+    IF NOT cellshift.is_transaction_read_only() THEN
+        DELETE FROM cellshift.pending_creator WHERE ctid = NEW.ctid;
+    END IF;
     IF tenant_key IS NULL AND cellshift.list_exporting_tenants() <> '{}' THEN
         tenant_key := cellshift.find_written_tenant();
     END IF;

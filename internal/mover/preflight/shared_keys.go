@@ -14,6 +14,11 @@ func (r *run) checkSharedKeys(context.Context) (problems []*problem, err error) 
 				fmt.Sprintf("shared table %s has no unique key on NOT NULL columns, so a move cannot tell the tenant's rows from the others", table.Name),
 				"add a primary key, or make the columns of a unique index NOT NULL"))
 		}
+		if table.IsAssigned && table.KeyIsDeferrable {
+			problems = append(problems, newBlocker("unsupported",
+				fmt.Sprintf("shared table %s has a deferrable key, so a move cannot follow the rows of a statement that exchanges their keys", table.Name),
+				"create the key's constraint again without DEFERRABLE"))
+		}
 	}
 	return problems, nil
 }

@@ -77,7 +77,7 @@ END;
     END IF;
     fenced := cellshift.guard_change(root, TG_RELID, new_tid, is_reparented,
         old_owner, old_is_dangling, old_key, old_links, new_owner, new_is_dangling, new_key, new_links, '{}', '{}', 'false');
-    IF cellshift.get_checked_tenant() IS NULL AND cellshift.has_assignments() THEN FOUND := cellshift.record_written_owners(ARRAY[old_owner, new_owner]) IS NULL; END IF;
+    IF cellshift.has_assignments() THEN FOUND := cellshift.record_written_owners(ARRAY[old_owner, new_owner]) IS NULL; END IF;
     IF fenced IS NOT NULL THEN
         -- No abort or purge would find a row that an action has taken from the copy.
         IF TG_OP = 'UPDATE' AND is_reparented AND new_owner IS DISTINCT FROM old_owner AND new_is_dangling IS NOT TRUE THEN
