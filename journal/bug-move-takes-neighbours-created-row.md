@@ -11,3 +11,5 @@
 **Cost.** Such a row blocks the move, as it would once the neighbour had referenced it.
 
 **Test.** In `test/bugs/sharing`: `move-takes-neighbours-created-shared-row.sh`, `move-takes-neighbours-late-shared-row.sh`.
+
+**A fault of this fix,** found by its tester. The check could precede the assignment of a referrer that the tenant needed through a chain. Such a conflict now counts only once up to 32 further levels of references have been followed (`needed-row-created-by-neighbour-blocks-move.sh`).
