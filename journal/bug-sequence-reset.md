@@ -25,6 +25,7 @@ Positions past the share are now refused up to the end of the last share of any 
 |---|---|---|---|
 | With 400 tables, an insert with an audit trigger took 14.5 ms. | Each change of `search_path` planned the check again, which parsed all shares. | The check pins its path, and reads one table's entry. | `field/function-with-search-path-slows-inserts.sh` |
 | `TRUNCATE ... RESTART IDENTITY` and a reload failed at each attempt. | Only a fifth of the share was left, and the rollback hid the overrun from the controllers. | That transaction continues at the share's start, or after the purged IDs. An overrun is recorded in a sequence, and doubles the next share. | `field/reload-after-restart-identity-always-fails.sh`, `TestReloadThatExceedsShareSucceedsAfterNextGrant` |
+| A purged tenant's ID was issued again. | A second purge recorded the position of a sequence that had been reset. | The record only advances within a share. | `clients/second-purge-lowers-purged-position.sh` |
 
 **The same mistake elsewhere.** `pg_sequence_last_value` is NULL without `is_called`. The check of the order read that as the lowest position, so `setval(..., max(id) + 1, false)` on an idle target prevented a cutover.
 

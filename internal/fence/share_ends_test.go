@@ -1,6 +1,7 @@
 package fence_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -192,8 +193,8 @@ func TestSequenceResetsDoNotEnlargeShares(t *testing.T) {
 	t.Parallel()
 	f := newShareFixture(t, ticketTable)
 	initialSize := f.queryText(f.admin, "SELECT last_value - first_value FROM cellshift.sequence_share")
-	for range 4 {
-		f.execute(f.app, "ALTER SEQUENCE ticket_id_seq RESTART;"+ticketInsert)
+	for _, resetSQL := range slices.Repeat([]string{"TRUNCATE ticket RESTART IDENTITY;", "ALTER SEQUENCE ticket_id_seq RESTART;"}, 4) {
+		f.execute(f.app, resetSQL+ticketInsert)
 		require.NoError(t, f.assignShares("cell-1"))
 		require.Equal(t, "0", f.queryText(f.admin, "SELECT count(*) FROM cellshift.sequence_share WHERE last_value - first_value > "+initialSize))
 	}

@@ -125,7 +125,11 @@ BEGIN
     SELECT DISTINCT sequence_name, purged_value FROM cellshift.sequence_share,
         cellshift.get_sequence_position((SELECT seqrelid FROM pg_sequence WHERE seqrelid = to_regclass(sequence_name))) AS positions(purged_value)
     WHERE purged_value BETWEEN SYMMETRIC first_value AND last_value
-    ON CONFLICT (sequence_name) DO UPDATE SET purged_value = excluded.purged_value;
+    ON CONFLICT (sequence_name) DO UPDATE SET purged_value = excluded.purged_value
+    -- A sequence that was reset is before the earlier purge's position.
+    WHERE NOT EXISTS (SELECT FROM cellshift.sequence_share AS share
+        WHERE share.sequence_name = excluded.sequence_name AND excluded.purged_value BETWEEN SYMMETRIC first_value AND last_value
+            AND purged_position.purged_value BETWEEN SYMMETRIC excluded.purged_value AND last_value);
     PERFORM cellshift.define_share_ends(cellshift.get_share_ends());
 END
 $$;
