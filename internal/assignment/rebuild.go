@@ -80,8 +80,10 @@ func (assigner Assigner) releaseUnmovedRows(ctx context.Context, conn, owner *pg
 		if err := conn.QueryRow(ctx, "SELECT array_agg(key::text) "+fromSQL, pgx.QueryExecModeExec).Scan(&keys); err != nil {
 			return err
 		}
+		// The owner's assignment proves that a row has moved, also after the row's deletion.
+		unassignedSQL := GetKeysQuery(keys) + " EXCEPT SELECT key " + fromSQL
 		if err := owner.QueryRow(ownerContext, fmt.Sprintf("SELECT array_agg(named.key::text) FROM (%s) AS named WHERE NOT EXISTS (SELECT FROM %s AS moved WHERE %s) OR %s",
-			GetKeysQuery(keys), table.GetRelation(), table.GetAssignmentKeyMatch("moved", "named.key"), assigner.getUnclaimedPredicate(table, fromSQL)), pgx.QueryExecModeExec).Scan(&missingKeys); err != nil {
+			unassignedSQL, table.GetRelation(), table.GetAssignmentKeyMatch("moved", "named.key"), assigner.getUnclaimedPredicate(table)), pgx.QueryExecModeExec).Scan(&missingKeys); err != nil {
 			return fmt.Errorf("look up the owner's rows of %s: %w", table.Name, err)
 		}
 		if err := executeSQL(ctx, conn, fmt.Sprintf("DELETE %s AND key IN (%s)", fromSQL, GetKeysQuery(missingKeys))); err != nil {
@@ -91,9 +93,9 @@ func (assigner Assigner) releaseUnmovedRows(ctx context.Context, conn, owner *pg
 	return nil
 }
 
-// getUnclaimedPredicate is true if named.key is neither in the assignments of fromSQL nor referenced by the tenant's own rows, and so can be a resident's.
+// getUnclaimedPredicate is true if named.key is not referenced by the tenant's own rows, and so can be a resident's.
 // It is false for a table that only other shared rows lead to.
-func (assigner Assigner) getUnclaimedPredicate(table *tenancy.Table, fromSQL string) string {
+func (assigner Assigner) getUnclaimedPredicate(table *tenancy.Table) string {
 	ownedQueries, _, _ := assigner.listScanQueries()
 	referencedSQL := ""
 	for _, query := range ownedQueries {
@@ -104,5 +106,5 @@ func (assigner Assigner) getUnclaimedPredicate(table *tenancy.Table, fromSQL str
 	if referencedSQL == "" {
 		return "false"
 	}
-	return `named.key COLLATE "C" NOT IN (SELECT key FROM (SELECT key ` + fromSQL + referencedSQL + ") AS claimed WHERE key IS NOT NULL)"
+	return `named.key COLLATE "C" NOT IN (SELECT key FROM (SELECT NULL::text[] AS key` + referencedSQL + ") AS claimed WHERE key IS NOT NULL)"
 }

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 
 // assignmentRebuildTimeout bounds the search for one tenant's shared rows, for which all tenants of a restored cell wait.
 const assignmentRebuildTimeout = reconcileTimeout / 2
+
+// ownerRetryDelay keeps a hung owner from delaying a restored cell once for each departed tenant.
+const ownerRetryDelay = 30 * time.Second
 
 // sealDepartedTenant seals an owning row whose tenant has left, together with the shared rows whose assignments a restore has removed.
 func (f *Fleet) sealDepartedTenant(ctx context.Context, s session, row fence.Status, ownerEpoch domain.Epoch, owner domain.CellName) error {
@@ -43,11 +47,20 @@ func (f *Fleet) rebuildAssignments(ctx context.Context, s session, row fence.Sta
 	if len(assignment.ListTables(schema)) == 0 {
 		return nil
 	}
+	if timeoutTime, found := f.ownerTimeouts.Load(owner); found && time.Since(timeoutTime.(time.Time)) < ownerRetryDelay {
+		return fmt.Errorf("cell %s has not answered for an earlier tenant", owner)
+	}
 	// The end of ctx would close s, so a hung owner gets an earlier deadline.
 	deadline := time.Now().Add(assignmentRebuildTimeout)
 	connectContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	return f.useCell(connectContext, string(owner), func(ownerSession session) error {
+	isConnected := false
+	err = f.useCell(connectContext, string(owner), func(ownerSession session) error {
+		isConnected = true
 		return assignment.Assigner{Schema: schema, Tenant: row.Tenant}.RebuildAssignments(ctx, s.Conn, ownerSession.Conn, deadline)
 	})
+	if !isConnected && time.Until(deadline) < assignmentRebuildTimeout/2 { // A refused connection fails sooner, and delays nobody.
+		f.ownerTimeouts.Store(owner, time.Now())
+	}
+	return err
 }
