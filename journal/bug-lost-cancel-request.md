@@ -18,3 +18,6 @@ The protocol does not promise that a cancel request takes effect, and I did not 
 **Cost.** A routine that catches `query_canceled` and continues is cancelled again.
 
 **Test.** `TestCancellationThatPrecedesTheStatementIsRepeated`. The other rows are races, and have only the measurement.
+
+**A regression, open.** The tester of this fix showed that cost in `clients/repeated-cancel-aborts-exception-handler`. The fix stays, because lost cancellations need no special code.
+Left to try: repeat only a cancel request that arrives soon after its statement was sent.

@@ -23,3 +23,5 @@
 Translation by key misses aliases, and would break tools that join the OIDs of one document. Showing the cell's own OIDs until a move repairs this case, but breaks a pool that serves tenants of two cells. None of these was built.
 
 **Tests.** `clients/renamed-type-keeps-oid-across-move-and-restart`, `clients/django-migration-caches-uncommitted-hstore-oid`, `internal/typenumber`. `clients/type-oid-differs-in-json-and-after-rename` now fails only for JSON and a row type.
+
+**Open,** found by the tester of this fix, and not attempted. The client's `search_path` changes the key of an uncommitted composite type with a user-defined attribute: `clients/uncommitted-composite-with-enum-gets-other-oid`.

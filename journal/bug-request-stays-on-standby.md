@@ -16,3 +16,5 @@ A function with a handler for `OTHERS` reported success, and had written nothing
 **Cost,** not measured. Two more round trips for such a request, and its next transaction runs on the primary even if it is READ ONLY. A syntax error after the `COMMIT` no longer prevents the statements before it.
 
 **Test.** `TestRequestLeavesTheStandbyWhenItsTransactionEnds`.
+
+**Open,** found by the tester of this fix, and not attempted. A remainder of one statement has no implicit transaction block, so `LOCK` fails: `clients/split-standby-string-refuses-lock`.

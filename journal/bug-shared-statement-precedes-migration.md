@@ -13,3 +13,6 @@
 **Cost,** not measured. A new client's statement is parsed again on each backend that it meets, in a round trip of its own, unless a newer client has done so.
 
 **Tests.** `clients/new-client-gets-statement-prepared-before-migration`, `clients/prepared-statement-misses-type-migration`.
+
+**A regression, open.** The tester of this fix found that a statement gets 0A000 after a move, if a rename had changed the number of its result's type: the session keeps the old number only for the source.
+The fix stays, because the old comparison returned wrongly decoded values without an error. Left to try: accept the new number of the same OID. `clients/prepared-statement-fails-after-type-rename-and-move` shows it.
