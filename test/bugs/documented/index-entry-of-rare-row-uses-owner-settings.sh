@@ -11,7 +11,7 @@ run_on_cells "CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE plpgsql
   CREATE TABLE event_old PARTITION OF event FOR VALUES FROM (1) TO (50000); CREATE TABLE event_new PARTITION OF event DEFAULT;
   CREATE INDEX event_day ON event(get_day(closed_at))"
 is_control && run_as_admin_on_cells "ALTER ROLE app SET TimeZone = 'Asia/Tokyo'"
-run_on_source "INSERT INTO holiday VALUES (1, now()); INSERT INTO event SELECT id, 1, NULL, 1 FROM generate_series(1, 20000) id; ANALYZE event" || exit
+run_on_source "INSERT INTO holiday VALUES (1, '2030-01-01 20:00+00'); INSERT INTO event SELECT id, 1, NULL, 1 FROM generate_series(1, 20000) id; ANALYZE event" || exit
 register_cells 'public.holiday: {kind: shared, immutable: true}'
 dsn="$(get_router_dsn 1)&options=-c%20TimeZone%3DAsia/Tokyo%20-c%20enable_seqscan%3Doff"
 run_sql "$dsn" "INSERT INTO event VALUES (50000, 1, '2030-01-01 20:00+00')" || exit
@@ -23,6 +23,7 @@ wait_until 90 is_moved_or_waiting || exit
 expect_equal "events of the day" 1 "$(run_sql "$dsn" "$query")"
 run_on_cells "ALTER FUNCTION get_day SET TimeZone = 'Asia/Tokyo'"
 run_on_cells "REINDEX INDEX event_day"
+run_on_cells "REINDEX TABLE holiday"
 require_phase moved 90s
 expect_equal "events of the day after the remedy" 1 "$(run_sql "$dsn" "$query")"
 finish_case
