@@ -10,5 +10,5 @@ register_cells 'public.region: local'
 start_ready_move --no-reverse
 open_session resident "$CELL_2_APP_DSN"
 is_control || run_in_session resident "BEGIN; SELECT FROM region WHERE id = 2 FOR UPDATE"
-run_cutover
+run_cutover 25s
 finish_case
