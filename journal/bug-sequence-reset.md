@@ -35,6 +35,8 @@ The upgrade locks each table with a sequence briefly. A reset still uses up a sh
 **Not fixed.** `nextval` has no hook. A value is unchecked if the application draws it itself between the reset and the next insert or periodic check, or if its insert was already running at the reset.
 The tester of the fix showed three more cases (`documented/recreated-sequence-issues-other-cells-ids.sh`): a sequence that is recreated has no share yet, and no trigger fires if it is disabled or in replica role.
 Firing in replica role was rejected by reasoning, since the mover's inserts would then lock and set sequences.
+Two later finds have expected failures and no attempt yet. A renamed sequence has no share until the next grant (`clients/reset-of-renamed-sequence-repeats-purged-ids.sh`).
+A purge records nothing for a sequence that is below its share, so a reload before the next grant repeats the purged IDs (`clients/reload-repeats-ids-purged-after-restart.sh`). The fix for `TRUNCATE` reopened that; recording the start of the last fifth should close it.
 
 **Tests.** Under test/bugs/clients: `sequence-reset-*.sh`, `insert-after-own-sequence-restart-gets-other-cells-id.sh`, and the expected failure `nextval-after-sequence-reset-returns-other-cells-id.sh`.
 `TestInsertAfterSequenceResetGetsUnusedIDOfShare`, `TestInsertInDistantShareOfOtherCellIsRefused`, `TestCheckOrderReadsPositionThatIsNotCalled`.
