@@ -18,6 +18,8 @@ The fence now stores the tenancy file's entries under `sequences`, and takes the
 The first version also refused it on a sealed copy. Its tester showed that this failed a migration that creates one sequence per row of the root table (`migrations/migration-creates-sequence-of-departed-tenant.sh`).
 That script still fails in one check: under `cellshift migrate` the sequence is not exhausted. Exhausting it would fail the usual backfill, and doing so at the migration's end was not tried.
 The test is `histories/late-sequence-of-session-without-tenant-stays-behind.sh`.
+The check of that correction found a regression, which is open (`migrations/return-drops-newly-migrated-tenant-sequence.sh`). A move back takes a sequence that is exhausted on its target, and absent on its source, for one that the tenant has dropped.
+It needs a record of which sequences a seal has exhausted; that was not built. The fix stays, because repeated numbers are silent and a missing sequence is an error.
 
 ## The refusal was `P0004`
 

@@ -6,7 +6,9 @@ import (
 	"regexp"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -14,20 +16,21 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
 // The routers' clients outnumber max_connections. A router is paused, one is killed, and the coordinator changes.
 func TestRoutersShareTheConnectionsOfACell(t *testing.T) {
 	t.Parallel()
-	const routerCount, clientsPerRouter = 6, 16
+	const routerCount, clientsPerRouter, bufferTimeout = 6, 16, 5 * time.Second
 	cluster := testcluster.Start(t, testcluster.WithSetting("max_connections", "60"), func(options *local.Options) { options.Movers, options.Routers = 1, routerCount })
 	cluster.ExecOnCells(`CREATE TABLE organizations (id int PRIMARY KEY); CREATE TABLE events (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), org int NOT NULL)`)
 	pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO organizations VALUES (1), (2)`)
 	cluster.RegisterCells("root: {table: organizations, key: id}\ndefault_columns: [org]\n")
 
 	var clients [routerCount]errgroup.Group
-	var isStopped atomic.Bool
+	var isStopped, isResumed atomic.Bool
 	var writeCounts [routerCount]atomic.Int64
 	defer isStopped.Store(true)
 	for index := range routerCount * clientsPerRouter {
@@ -35,7 +38,12 @@ func TestRoutersShareTheConnectionsOfACell(t *testing.T) {
 		conn := pgtest.Connect(t, cluster.GetTenantDSN(routerIndex+1, domain.TenantKey(fmt.Sprint(tenant))))
 		clients[routerIndex].Go(func() error {
 			for !isStopped.Load() {
-				if _, err := conn.Exec(context.WithoutCancel(t.Context()), "INSERT INTO events (org) SELECT $1 FROM pg_sleep(0.02)", tenant); err != nil {
+				start, canSpanSuspension := time.Now(), routerIndex == routerCount-2 && !isResumed.Load()
+				_, err := conn.Exec(context.WithoutCancel(t.Context()), "INSERT INTO events (org) SELECT $1 FROM pg_sleep(0.02)", tenant)
+				if canSpanSuspension && time.Since(start) >= bufferTimeout && pg.HasCode(err, pgerrcode.SerializationFailure) {
+					continue // A router without controllers refuses a write that has waited this long.
+				}
+				if err != nil {
 					return fmt.Errorf("router-%d: %w", routerIndex+1, err)
 				}
 				writeCounts[routerIndex].Add(1)

@@ -15,6 +15,7 @@ for tenant in {11..13}; do cellshift move wait $tenant --phase moved --timeout 9
 is_control || pause_node cell-2
 restore_cell_files cell-1 "$CELL_1_DSN"
 wait_until 90 has_result "$(get_router_dsn 2)" "UPDATE proj SET n = 1 WHERE id = 3 RETURNING n" 1 || record_failure "write of tenant 2"
-expect_match "timeouts of connections to the owner" '^[01]$' "$(grep -c 'stay writable on a restored cell.*unreachable' "$cluster_directory/controller-1.log")"
+expected_count=1; is_control && expected_count=0
+expect_equal "timeouts of connections to the owner" $expected_count "$(grep -c 'stay writable on a restored cell.*unreachable' "$cluster_directory/controller-1.log")"
 is_control || resume_node cell-2
 finish_case
