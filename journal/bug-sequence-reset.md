@@ -32,7 +32,7 @@ Positions past the share are now refused up to the end of the last share of any 
 **Cost.** About 3 µs of CPU time for each `INSERT` statement into a table with a sequence: 11.2 to 13.4 µs, against 7.9 to 10.5 µs with the trigger disabled, in three alternating runs of 100,000 statements in one transaction, on PostgreSQL 18 and an overloaded machine.
 The upgrade locks each table with a sequence briefly. A reset still uses up a share, except that of a transaction's own `TRUNCATE`.
 
-**Not fixed.** `nextval` has no hook. A value is unchecked if the application draws it itself between the reset and the next insert or periodic check, or if its insert was already running at the reset.
+**Not fixed.** `nextval` has no hook. A value is unchecked if the application draws it itself between the reset and the next insert or periodic check, or if its insert was already running at the reset (`clients/insert-that-spans-sequence-reset-gets-other-cells-id`).
 The tester of the fix showed three more cases (`documented/recreated-sequence-issues-other-cells-ids.sh`): a sequence that is recreated has no share yet, and no trigger fires if it is disabled or in replica role.
 Firing in replica role was rejected by reasoning, since the mover's inserts would then lock and set sequences.
 Two later finds have expected failures and no attempt yet. A renamed sequence has no share until the next grant (`clients/reset-of-renamed-sequence-repeats-purged-ids.sh`).

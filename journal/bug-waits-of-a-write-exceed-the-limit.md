@@ -42,5 +42,6 @@ The wait for the claims' lock uses the same deadline, and has no test.
 **No fix for a hung owner.** Once the write and its commit are sent, a server that hangs before the commit and one that hangs after it look the same. A retryable error at 5 s would then duplicate the write, so `--cell-timeout` ends it with 08007.
 Sending the commit separately would only narrow that window, at a round trip for each write. `documented/write-to-hung-source-exceeds-limit` shows it.
 
-**A test that contradicted this limit.** `TestRoutersShareTheConnectionsOfACell` suspends a router while three controllers restart, and allowed no error. Under the race detector that once took about 8 s, and a queued write got its 40001.
-The test now accepts that error only from that router, for a write that began before its resumption and lasted 5 s.
+**A test that contradicted this limit.** `TestRoutersShareTheConnectionsOfACell` suspends a router while three controllers restart, and allowed no error. Under the race detector that once took an estimated 5.5 s, and a queued write got its 40001.
+The test now accepts that error only from that router, for a write that spans its resumption and has used up the timeout. It also requires that router's rows to equal its acknowledgements in number.
+The first replacement never ended that exemption, which its independent check found.

@@ -25,7 +25,7 @@ func TestRoutersShareTheConnectionsOfACell(t *testing.T) {
 	t.Parallel()
 	const routerCount, clientsPerRouter, bufferTimeout = 6, 16, 5 * time.Second
 	cluster := testcluster.Start(t, testcluster.WithSetting("max_connections", "60"), func(options *local.Options) { options.Movers, options.Routers = 1, routerCount })
-	cluster.ExecOnCells(`CREATE TABLE organizations (id int PRIMARY KEY); CREATE TABLE events (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), org int NOT NULL)`)
+	cluster.ExecOnCells(`CREATE TABLE organizations (id int PRIMARY KEY); CREATE TABLE events (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), org int NOT NULL, router_index int)`)
 	pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO organizations VALUES (1), (2)`)
 	cluster.RegisterCells("root: {table: organizations, key: id}\ndefault_columns: [org]\n")
 
@@ -39,8 +39,8 @@ func TestRoutersShareTheConnectionsOfACell(t *testing.T) {
 		clients[routerIndex].Go(func() error {
 			for !isStopped.Load() {
 				start, canSpanSuspension := time.Now(), routerIndex == routerCount-2 && !isResumed.Load()
-				_, err := conn.Exec(context.WithoutCancel(t.Context()), "INSERT INTO events (org) SELECT $1 FROM pg_sleep(0.02)", tenant)
-				if canSpanSuspension && time.Since(start) >= bufferTimeout && pg.HasCode(err, pgerrcode.SerializationFailure) {
+				_, err := conn.Exec(context.WithoutCancel(t.Context()), "INSERT INTO events (org, router_index) SELECT $1, $2 FROM pg_sleep(0.02)", tenant, routerIndex)
+				if canSpanSuspension && isResumed.Load() && time.Since(start) >= bufferTimeout*99/100 && pg.HasCode(err, pgerrcode.SerializationFailure) {
 					continue // A router without controllers refuses a write that has waited this long.
 				}
 				if err != nil {
@@ -76,6 +76,7 @@ func TestRoutersShareTheConnectionsOfACell(t *testing.T) {
 		cluster.Restart(node.Name)
 	}
 	waitForWrites(routerCount - 2)
+	isResumed.Store(true)
 	cluster.Resume(fmt.Sprintf("router-%d", routerCount-1))
 	cluster.MustRun("move", "start", "1", "--to", "cell-2")
 	cluster.WaitForPhase("1", cellshiftv1.Phase_PHASE_MOVED)
@@ -88,6 +89,11 @@ func TestRoutersShareTheConnectionsOfACell(t *testing.T) {
 		require.NoError(t, clients[index].Wait())
 	}
 	require.Error(t, clients[routerCount-1].Wait())
+	var rowCount int64
+	for tenant, owner := range map[int]int{1: 2, 2: 1} {
+		rowCount += pgtest.QueryValue[int64](t, cluster.GetAppDSN(owner), fmt.Sprintf("SELECT count(*) FROM events WHERE org = %d AND router_index = %d", tenant, routerCount-2))
+	}
+	require.Equal(t, writeCounts[routerCount-2].Load(), rowCount, "rows of the suspended router")
 	for _, cellName := range []string{"cell-1", "cell-2"} {
 		require.NotRegexp(t, "too many clients|remaining connection slots", cluster.ReadLog(cellName))
 	}
