@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // MigrationSetting is the parameter by which a session presents a MigrationID.
@@ -15,6 +16,11 @@ const MigrationSetting = "cellshift.migration"
 
 // MigrationID identifies one run of `cellshift migrate`.
 type MigrationID string
+
+// exhaustMigratedSequencesSQL follows a change of open_migration. Unless a run is open, it exhausts the sequences that runs have created for other cells' tenants.
+const exhaustMigratedSequencesSQL = `;
+	SELECT cellshift.exhaust_migrated_sequence(tenant, relation) FROM cellshift.new_sequence JOIN pg_catalog.pg_sequence ON seqrelid = relation
+	WHERE last_value IS NULL AND NOT EXISTS (TABLE cellshift.open_migration) AND ` + tenancy.IsStandaloneSequenceSQL
 
 // SetMigration lets only the sessions with id write fenced copies, or none if id is empty.
 // It first waits, for at most 10 s, for the transactions that have done so under an earlier ID.
@@ -25,7 +31,7 @@ func SetMigration(ctx context.Context, conn *pgx.Conn, id MigrationID) error {
 		}
 	}
 	err := executeSQL(ctx, conn, pg.FormatSQL(`SET LOCAL lock_timeout = '10s'; SET LOCAL synchronous_commit = on; DELETE FROM cellshift.open_migration;
-		INSERT INTO cellshift.open_migration SELECT @id@ WHERE @id@ <> ''`, pg.Operands{"id": pg.QuoteLiteral(id)}))
+		INSERT INTO cellshift.open_migration SELECT @id@ WHERE @id@ <> ''`, pg.Operands{"id": pg.QuoteLiteral(id)})+exhaustMigratedSequencesSQL)
 	if err != nil {
 		return fmt.Errorf("wait for the transactions of the previous migrator, and replace its ID: %w", err)
 	}
@@ -34,7 +40,7 @@ func SetMigration(ctx context.Context, conn *pgx.Conn, id MigrationID) error {
 
 // EndMigration is SetMigration with an empty ID, unless a later run has replaced id.
 func EndMigration(ctx context.Context, conn *pgx.Conn, id MigrationID) error {
-	if err := executeSQL(ctx, conn, "SET LOCAL lock_timeout = '100ms'; DELETE FROM cellshift.open_migration WHERE id = "+pg.QuoteLiteral(id)); err != nil {
+	if err := executeSQL(ctx, conn, "SET LOCAL lock_timeout = '100ms'; DELETE FROM cellshift.open_migration WHERE id = "+pg.QuoteLiteral(id)+exhaustMigratedSequencesSQL); err != nil {
 		return fmt.Errorf("wait for the transactions of an ended migration, and delete its ID: %w", err)
 	}
 	return nil

@@ -93,6 +93,8 @@ type Plan struct {
 	Statements []string
 	// Names has the tenant's sequences, qualified and quoted.
 	Names []string
+	// HasNewSequences is true if the target has a sequence that only it may have, and that Transfer must restore.
+	HasNewSequences bool
 }
 
 // CreatePlan changes nothing.
@@ -141,18 +143,22 @@ func (move Move) CreatePlan(ctx context.Context) (Plan, error) {
 }
 
 // addDropStatement drops a sequence that only the target has, if the tenant's departure has exhausted it there. The tenant has dropped it since.
+// It keeps one that was created after the departure, which a migration may have yet to create on the source.
 func (move Move) addDropStatement(ctx context.Context, plan *Plan, actual definition) error {
-	var isDropped, isExhausted bool
+	var isDropped, isExhausted, isNew bool
 	// A sequence that has become a column's is no longer among the definitions.
 	err := move.Source.QueryRow(ctx, "SELECT to_regclass($1) IS NULL", actual.Name).Scan(&isDropped)
 	if err == nil && isDropped {
-		err = move.Target.QueryRow(ctx, `SELECT CASE WHEN pg_has_role($2::name, 'USAGE') THEN pg_sequence_last_value($1::text::regclass) = cellshift.get_sequence_limit($1::text) END IS TRUE`,
-			actual.Name, actual.Owner).Scan(&isExhausted)
+		err = move.Target.QueryRow(ctx, `SELECT CASE WHEN pg_has_role($2::name, 'USAGE') THEN pg_sequence_last_value($1::text::regclass) = cellshift.get_sequence_limit($1::text) END IS TRUE,
+			EXISTS (SELECT FROM cellshift.new_sequence WHERE tenant = $3 AND relation = $1::text::regclass)`,
+			actual.Name, actual.Owner, move.Tenant).Scan(&isExhausted, &isNew)
 	}
 	if err != nil {
 		return fmt.Errorf("check whether sequence %s is obsolete: %w", actual.Name, err)
 	}
-	if isExhausted {
+	if isNew {
+		plan.HasNewSequences = true
+	} else if isExhausted {
 		plan.Statements = append(plan.Statements, "DROP SEQUENCE "+actual.Name)
 	}
 	return nil
@@ -206,9 +212,11 @@ func (move Move) listMisspelledNames(names, standalone []tenancy.TableName) (que
 	return questions
 }
 
-// ExecutePlan runs the plan's statements on the target, unless lease has ended.
+// ExecutePlan runs the plan's statements on the target, unless lease has ended. A sequence that the source has is not new.
 func (move Move) ExecutePlan(ctx context.Context, plan Plan, lease fence.Lease) error {
-	if err := fence.ExecuteDDL(ctx, move.Target, fence.GetLeaseCheckSQL(lease)+";"+strings.Join(plan.Statements, ";")); err != nil {
+	script := fmt.Sprintf("%s;%s; DELETE FROM cellshift.new_sequence WHERE tenant = %s AND relation = ANY (%s::text[]::regclass[]) AND last_value IS NOT NULL",
+		fence.GetLeaseCheckSQL(lease), strings.Join(plan.Statements, ";"), pg.QuoteLiteral(move.Tenant), pg.QuoteArray(plan.Names))
+	if err := fence.ExecuteDDL(ctx, move.Target, script); err != nil {
 		return fmt.Errorf("define the tenant's sequences on cell %s: %w", move.TargetName, err)
 	}
 	return nil

@@ -37,7 +37,8 @@ func (transfer Transfer) MovePositions(ctx context.Context, attempt domain.Attem
 		return fmt.Errorf("exhaust the tenant's sequences on the source: %w", err)
 	}
 	// setval cannot be rolled back, so the check precedes it.
-	script := []string{"SET LOCAL synchronous_commit = on", fence.FormatAttemptLockSQL(transfer.Lease, attempt)}
+	script := []string{"SET LOCAL synchronous_commit = on", fence.FormatAttemptLockSQL(transfer.Lease, attempt),
+		fmt.Sprintf("SELECT cellshift.restore_new_sequences(%s, %s)", pg.QuoteLiteral(transfer.Lease.Tenant), pg.QuoteArray(transfer.Names))}
 	for _, row := range results[len(results)-1].Rows {
 		script = append(script, string(row[0]))
 	}

@@ -23,6 +23,8 @@ type definitionState struct {
 	views      viewState
 	// tenantSequences has the quoted names of the sequences that move with the tenant.
 	tenantSequences []string
+	// hasNewSequences is true if the target has a sequence of the tenant that the source has yet to get.
+	hasNewSequences bool
 	// hasEventTriggers is true if the source had the event triggers at the last gate.
 	hasEventTriggers atomic.Bool
 }

@@ -38,7 +38,7 @@ func (run *run) checkDefinitionsAndSequences(ctx context.Context) (*waitReason, 
 		case len(plan.Questions) > 0:
 			return newWaitReason("an answer: %s; remedy: %s", plan.Questions[0].Description, plan.Questions[0].Remedy), nil
 		case difference != nil || len(plan.Statements) == 0:
-			run.definitions.tenantSequences = plan.Names
+			run.definitions.tenantSequences, run.definitions.hasNewSequences = plan.Names, plan.HasNewSequences
 			return difference, nil
 		case hasExecuted:
 			return newWaitReason("the tenant's sequences to stop changing: cell %s still needs %s", run.target.Name, plan.Statements[0]), nil
@@ -51,7 +51,7 @@ func (run *run) checkDefinitionsAndSequences(ctx context.Context) (*waitReason, 
 
 // runAttempt gives attempt a connection for the tenant's sequences, if it has any.
 func (run *run) runAttempt(ctx context.Context, attempt *cutover.Cutover) error {
-	if len(run.definitions.tenantSequences) == 0 {
+	if len(run.definitions.tenantSequences) == 0 && !run.definitions.hasNewSequences {
 		return attempt.Run(ctx)
 	}
 	return run.source.SequenceChecks.Use(ctx, func(source *pgx.Conn) error {
