@@ -16,6 +16,10 @@
 
 **A key that a trigger computes,** found by another tester. Triggers fire in the order of their names, and ours preceded the application's. Its name now starts with `~`.
 
-**Still open** if the index or generated column calls a function of the application, which would run with the fence's privileges. Comparing that function's inputs instead would scan the table for each row.
+**A function of the application** in the index or generated column was skipped, since it would run with the fence's privileges. That protected nothing: a mover's copy of the same row runs it under the same login ([open](bug-table-owner-obtains-cell-role.md)). The trigger now evaluates it, unless the fence's role is a superuser. Comparing the function's inputs instead would scan the table for each row.
 
-**Test.** `sharing/deduplicated-*.sh`, `TestConflictingInsertRecordsAFurtherCreator` and `TestConflictOnAnyIndexRecordsAFurtherCreator`; `row-deduplicated-by-application-function-stays-behind.sh` is expected to fail.
+**A composite type, or a domain over one or over an enum,** was a tester's lead. Its comparison with an untyped literal failed, and the handler hid that. Both operands are now cast to the base type. Other domains had worked.
+
+**Still open** for a function that fails under `search_path = pg_catalog`, as it also does in a restore of `pg_dump`, or that the fence's role may not execute. The writer's path would let any writer choose code for the fence's role. A second trigger with the writer's privileges could compute the values; that was only reasoned.
+
+**Test.** `sharing/deduplicated-*.sh`, `sharing/row-deduplicated-*.sh`, `TestConflictingInsertRecordsAFurtherCreator` and `TestConflictOnAnyIndexRecordsAFurtherCreator`. `row-deduplicated-by-function-with-search-path-stays-behind.sh` is expected to fail.

@@ -34,6 +34,13 @@ func TestConflictOnAnyIndexRecordsAFurtherCreator(t *testing.T) {
 		"generated column": "ALTER TABLE blob ADD digest text GENERATED ALWAYS AS (md5(body)) STORED UNIQUE",
 		"expression":       `CREATE UNIQUE INDEX ON blob (lower(body) COLLATE "C") WHERE body <> ''`,
 		"exclusion":        "ALTER TABLE blob ADD EXCLUDE USING hash (body WITH =)",
+		"domain":           "CREATE DOMAIN content AS varchar(10); ALTER TABLE blob ALTER body TYPE content, ADD UNIQUE (body)",
+		"composite":        "CREATE TYPE media AS (name text, size int); ALTER TABLE blob ADD media media DEFAULT '(a,)', ADD UNIQUE (body, media)",
+		"domain over composite": `CREATE TYPE media AS (name text); CREATE DOMAIN checked_media AS media;
+			ALTER TABLE blob ADD media checked_media DEFAULT '(a)', ADD UNIQUE (body, media)`,
+		"domain over enum": `CREATE TYPE media AS ENUM ('a'); CREATE DOMAIN checked_media AS media;
+			ALTER TABLE blob ADD media checked_media DEFAULT 'a', ADD UNIQUE (body, media)`,
+		"array": "CREATE TYPE media AS (name text); ALTER TABLE blob ADD media media[] DEFAULT '{(a)}', ADD UNIQUE (body, media)",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -45,4 +52,26 @@ func TestConflictOnAnyIndexRecordsAFurtherCreator(t *testing.T) {
 			require.Equal(t, "1 4", f.queryText(f.admin, "SELECT string_agg(key[1], ' ' ORDER BY key) FROM cellshift.row_creator WHERE tenant = '1'"))
 		})
 	}
+}
+
+func TestCheckOwnerRecordsTheCreatorBeforeReadOnlyMode(t *testing.T) {
+	t.Parallel()
+	const readOnlySQL = "SET TRANSACTION READ ONLY"
+	f := newFixture(t, personTables, personRules)
+	f.executeTransactions("INSERT INTO person VALUES (10);"+checkTenant1+readOnlySQL,
+		"BEGIN; INSERT INTO person VALUES (11); SAVEPOINT s;"+checkTenant2+"ROLLBACK TO s;"+checkTenant1+readOnlySQL+"; COMMIT")
+	f.exportSharedRows()
+	f.executeTransactions("INSERT INTO person VALUES (12);" + checkTenant1 + readOnlySQL)
+	require.Equal(t, "10 11 12", f.queryText(f.admin, "SELECT string_agg(key[1], ' ' ORDER BY key) FROM cellshift.row_creator WHERE tenant = '1'"))
+	require.Equal(t, "0", f.queryText(f.admin, "SELECT count(*)::text FROM cellshift.row_creator WHERE tenant = '2'"))
+}
+
+func TestCheckOwnerLeavesTheCreatorToTheCommitDuringAFreeze(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, personTables, personRules)
+	f.exportSharedRows()
+	frozen := f.freeze(1)
+	f.execute(f.app, "BEGIN; INSERT INTO person VALUES (10);"+checkTenant1)
+	require.NoError(t, frozen.Seal(f.ctx, "cell-2"))
+	f.requireRefusal(f.try(f.app, "COMMIT"), fence.StateSealed)
 }

@@ -27,11 +27,12 @@ CREATE OR REPLACE FUNCTION cellshift.count_proposed_rows(change integer) RETURNS
 LANGUAGE sql RETURN CASE WHEN current_setting('session_replication_role') <> 'replica' THEN
     set_config('cellshift.skipped_row_count', (coalesce(nullif(current_setting('cellshift.skipped_row_count', true), '')::bigint, 0) + change)::text, true) END;
 
--- True if the expressions of an index or a generated column can run the application's code, which must not get the fence's privileges.
-CREATE OR REPLACE FUNCTION cellshift.calls_application_code(catalog_oid regclass, object_oid oid) RETURNS boolean
+-- True if the expressions of an index or a generated column can run the application's code, and the fence's role is a superuser.
+-- Any other role of the fence already runs that code when a mover copies a row.
+CREATE OR REPLACE FUNCTION cellshift.calls_application_code_as_superuser(catalog_oid regclass, object_oid oid) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN EXISTS (SELECT FROM pg_depend WHERE classid = catalog_oid AND objid = object_oid AND CASE
+    RETURN (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) AND EXISTS (SELECT FROM pg_depend WHERE classid = catalog_oid AND objid = object_oid AND CASE
         WHEN refclassid = 'pg_type'::regclass THEN (SELECT typtype NOT IN ('b', 'e') OR typelem <> 0 FROM pg_type WHERE oid = refobjid)
         WHEN refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) THEN (
             SELECT lanname NOT IN ('c', 'internal') FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
@@ -45,8 +46,19 @@ BEGIN
     RETURN (
         SELECT format('(SELECT %s FROM (SELECT ($1).*) AS proposed) AS proposed', string_agg(concat(CASE WHEN attgenerated <> '' THEN (
             SELECT pg_get_expr(adbin, adrelid) || ' AS ' FROM pg_attrdef
-            WHERE adrelid = leaf AND adnum = attnum AND NOT cellshift.calls_application_code('pg_attrdef', oid)) END, quote_ident(attname)), ', '))
+            WHERE adrelid = leaf AND adnum = attnum AND NOT cellshift.calls_application_code_as_superuser('pg_attrdef', oid)) END, quote_ident(attname)), ', '))
         FROM pg_attribute WHERE attrelid = leaf AND attnum > 0 AND NOT attisdropped);
+END $$;
+
+-- The comparison of the expression operand with value. operator_sql can start with a COLLATE clause.
+-- An untyped literal is no operand for a composite type, or for a domain over an enum. COALESCE yields a domain's base type.
+CREATE OR REPLACE FUNCTION cellshift.render_comparison(operand text, operator_sql text, value anyelement) RETURNS text
+LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+    type_cast text := (SELECT '::' || format_type(oid, -1) FROM pg_type
+        WHERE oid = pg_typeof(coalesce(value, NULL)) AND (typtype = 'c' OR typtype = 'e' AND oid <> pg_typeof(value)));
+BEGIN
+    RETURN format('(%s)%s%s %L%2$s', operand, type_cast, operator_sql, cellshift.format_value(value));
 END $$;
 
 -- The predicate of the rows with which image conflicts in a unique or exclusion index, or NULL if it cannot conflict.
@@ -56,9 +68,9 @@ DECLARE
     query text;
     predicate text;
 BEGIN
-    SELECT format('SELECT %s || %L FROM %s WHERE %2$s', string_agg(format('coalesce(%L || quote_literal(cellshift.format_value(%s) COLLATE "C") || '' AND '', %L)',
-            format('(%s)%s OPERATOR(%s.%s) ', operand, ' COLLATE ' || nullif(indcollation[column_index], 0)::regcollation, oprnamespace::regnamespace, oprname),
-            operand, CASE WHEN indnullsnotdistinct THEN format('(%s) IS NULL AND ', operand) END), ' || '),
+    SELECT format('SELECT %s || %L FROM %s WHERE %2$s', string_agg(format('coalesce(cellshift.render_comparison(%L, %L, %1$s) COLLATE "C" || '' AND '', %3$L)',
+            operand, format('%s OPERATOR(%s.%s)', ' COLLATE ' || nullif(indcollation[column_index], 0)::regcollation, oprnamespace::regnamespace, oprname),
+            CASE WHEN indnullsnotdistinct THEN format('(%s) IS NULL AND ', operand) END), ' || '),
         coalesce('(' || min(pg_get_expr(indpred, indrelid)) || ')', 'true'), cellshift.render_proposed_row(min(indrelid)))
     INTO query FROM pg_index, generate_series(0, indnkeyatts - 1) AS column_index, pg_get_indexdef(indexrelid, column_index + 1, false) AS operand, LATERAL (
         SELECT oprname, oprnamespace FROM pg_operator WHERE oid = CASE
@@ -68,7 +80,7 @@ BEGIN
     WHERE indexrelid = index_oid;
     EXECUTE query INTO predicate USING image;
     RETURN predicate;
-EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception THEN
+EXCEPTION WHEN OTHERS THEN
     RETURN NULL; -- The INSERT reports the error of an expression itself.
 END $$;
 
@@ -96,7 +108,7 @@ BEGIN
         SELECT '(' || cellshift.render_conflict_predicate(indexrelid, NEW) || ')' FROM pg_index
         WHERE indrelid = TG_RELID AND (indisunique OR indisexclusion) AND indisvalid AND indimmediate
             AND NOT (is_key_supplied IS TRUE AND indisunique AND (indkey::smallint[])[:indnkeyatts - 1] @> key_numbers)
-            AND NOT cellshift.calls_application_code('pg_class', indexrelid)), NULL);
+            AND NOT cellshift.calls_application_code_as_superuser('pg_class', indexrelid)), NULL);
     IF predicates <> '{}' THEN
         SET CONSTRAINTS cellshift.check_proposed_row DEFERRED;
         INSERT INTO cellshift.proposed_row VALUES (root, TG_RELID, tenant_key, array_to_string(predicates, ' OR '));
@@ -119,8 +131,8 @@ BEGIN
     BEGIN
         EXECUTE format('SELECT array_agg(cellshift.get_creator_key($1, cellshift_stored.*)::text) FROM ONLY %s AS cellshift_stored WHERE %s', NEW.leaf::regclass, NEW.predicate)
         INTO row_keys USING NEW.root;
-    EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception OR feature_not_supported THEN
-        RETURN NULL; -- The transaction has altered the table since, or a type has no untyped literal.
+    EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception OR feature_not_supported OR invalid_schema_name OR plpgsql_error THEN
+        RETURN NULL; -- The transaction has altered the table, or a function of its index, since.
     END;
     PERFORM cellshift.add_immutable_creator(NEW.root, row_key::text[], NEW.tenant) FROM unnest(row_keys) AS row_key;
     RETURN NULL;

@@ -49,6 +49,7 @@ BEGIN
     ELSE
         FOUND := cellshift.defer_creator_check() IS NULL;
         INSERT INTO cellshift.pending_creator VALUES (root, row_key, is_assigned);
+        FOUND := set_config('cellshift.creator_checks', 'pending', true) IS NULL;
     END IF;
 END $$;
 
@@ -122,7 +123,20 @@ BEGIN
     RETURN nullif(substr(cached, length(prefix) + 1), '');
 END $$;
 
--- Runs at commit, for a row that got its key before its transaction had named a tenant.
+-- Records tenant_key, which check_owner has just named, as the creator of the transaction's earlier rows, because the commit may be unable to write.
+-- check_owner must not wait, so during a freeze that is left to the commit.
+CREATE OR REPLACE FUNCTION cellshift.run_creator_checks(tenant_key text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF (CASE WHEN cellshift.is_transaction_read_only() OR NOT cellshift.can_defer_triggers() THEN false ELSE CASE coalesce(cellshift.get_state(tenant_key), 'active')
+        WHEN 'active' THEN true WHEN 'exporting' THEN pg_try_advisory_xact_lock_shared(cellshift.get_write_lock(tenant_key)) END END) THEN
+        FOUND := set_config('cellshift.creator_checks', 'running', true) IS NULL;
+        SET CONSTRAINTS cellshift.check_creator IMMEDIATE;
+        FOUND := set_config('cellshift.creator_checks', '', true) IS NULL;
+    END IF;
+END $$;
+
+-- Runs at commit or in run_creator_checks, for a row that got its key before its transaction had named a tenant.
 CREATE OR REPLACE FUNCTION cellshift.check_creator() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
@@ -130,6 +144,12 @@ DECLARE
 BEGIN
     IF NOT cellshift.is_transaction_read_only() THEN
         DELETE FROM cellshift.pending_creator WHERE ctid = NEW.ctid;
+    END IF;
+    IF current_setting('cellshift.creator_checks', true) = 'running' AND coalesce(NEW.released_assignment, NEW.creator) IS NOT NULL THEN
+        -- This entry can need another tenant's lock.
+        FOUND := cellshift.defer_creator_check() IS NULL;
+        INSERT INTO cellshift.pending_creator SELECT NEW.*;
+        RETURN NULL;
     END IF;
     IF tenant_key IS NULL AND cellshift.list_exporting_tenants() <> '{}' THEN
         tenant_key := cellshift.find_written_tenant();

@@ -170,6 +170,9 @@ BEGIN
     WHERE o.tenant OPERATOR(pg_catalog.=) $1 COLLATE pg_catalog."C" AND o.xmax OPERATOR(pg_catalog.=) '0'::pg_catalog.xid;
     -- The transaction can outlast a whole move. It still sees the tenant's rows (list_hidden_tenants), and the shared rows that it creates are the tenant's (assign_new_row).
     FOUND := pg_catalog.set_config('cellshift.checked_tenant', $1, true) IS NULL;
+    IF pg_catalog.current_setting('cellshift.creator_checks', true) OPERATOR(pg_catalog.=) 'pending' AND $1 OPERATOR(pg_catalog.<>) '' THEN
+        FOUND := cellshift.run_creator_checks($1) IS NULL;
+    END IF;
     -- A tenant that has returned has moved twice.
     IF known_epoch OPERATOR(pg_catalog.>) 2 AND cellshift.has_returned($1) THEN
         visible_state := NULL;
