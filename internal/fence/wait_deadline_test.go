@@ -10,7 +10,7 @@ func TestWaitForAGlobalRowSharesTheLimitOfARouter(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "", "")
 	for _, maxWait := range []string{"-4000", "1000"} {
-		err := f.try(f.admin, "SET LOCAL cellshift.max_wait_ms = "+maxWait+"; SELECT cellshift.poll_global_cycle(100, clock_timestamp() - interval '1 s')")
+		err := f.try(f.admin, "SET LOCAL cellshift.checks_routes = on; SET LOCAL cellshift.max_wait_ms = "+maxWait+"; SELECT cellshift.poll_global_cycle(100, clock_timestamp() - interval '1 s')")
 		require.ErrorContains(t, err, "have not caught up", maxWait)
 	}
 }
@@ -26,4 +26,11 @@ func TestWaitForAGlobalRowSharesTheLimitOfAFreeze(t *testing.T) {
 	require.NoError(t, frozen.Release(f.ctx))
 	require.NoError(t, <-write)
 	require.Equal(t, "true", f.queryText(f.app, "SELECT current_setting('app.is_shared')"))
+}
+
+func TestFreezeLimitOfADirectClientLeavesTheWaitForAGlobalRow(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	f.execute(f.admin, "SET cellshift.max_wait_ms = 100")
+	require.Equal(t, "00:00:04.9", f.queryText(f.admin, "SELECT (cellshift.get_wait_deadline(now()) - now())::text"))
 }

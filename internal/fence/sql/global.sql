@@ -169,12 +169,16 @@ BEGIN
 END $$;
 
 -- The end of a write's wait, for anything but a freeze, that has begun at start_time. All its waits share 5 s, less 100 ms for polling and delivery.
--- A positive cellshift.max_wait_ms is what a router has left of them, and a negative one what it has used. wait_for_write_lock assigns cellshift.paused_statement.
+-- In a router's session, a positive cellshift.max_wait_ms is what the router has left of them, and a negative one what it has used.
+-- In any other, that setting limits only the wait for a freeze. wait_for_write_lock assigns cellshift.paused_statement.
 CREATE OR REPLACE FUNCTION cellshift.get_wait_deadline(start_time timestamptz) RETURNS timestamptz
 LANGUAGE plpgsql AS $$
 DECLARE
     max_wait_ms integer := coalesce(substring(current_setting('cellshift.max_wait_ms', true) FROM '^-?[0-9]{1,9}$'), '0');
 BEGIN
+    IF current_setting('cellshift.checks_routes', true) IS DISTINCT FROM 'on' THEN
+        max_wait_ms := 0;
+    END IF;
     IF current_setting('cellshift.paused_statement', true) = extract(epoch FROM statement_timestamp())::text THEN
         start_time := statement_timestamp();
     END IF;
