@@ -15,3 +15,8 @@ Django gives no hint for `User.objects.filter(project=...)`, which still needs `
 | `membership.user` came from a replica, and `save()` undid a change of password. A regression of the fix above. | `db_for_read` gets the same hints for a foreign key and for a many-to-many manager. | Only a model with such a manager reads on the tenant's cell. Saving all columns of any object from there is refused. | `django-router-saves-outdated-user` |
 | `project.members.update()` used the old copy's memberships. | It ran on the home. No cell has both the current memberships and writable users. | It is refused, before a move too. | `django-router-updates-members-on-old-cell` |
 | A nested `with_tenant` left the outer block without a tenant. | It ended with `RESET`. | It restores the outer key, which it keeps on the connection. | `rails-recipe-loses-tenant-after-nested-block` |
+
+## The Rails code lost its tenant at a reconnection
+
+**Found by** the independent check of the clients. After a router's restart, ActiveRecord 7.2 reconnected and repeated a read by itself, without the `SET`. With `--default-cell` that read saw the old cell.
+ActiveRecord restores only what `configure_connection` assigns, so `with_tenant` now extends that method. **Test:** `clients/rails-recipe-loses-tenant-after-reconnect`.
