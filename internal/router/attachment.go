@@ -111,17 +111,26 @@ func (a *attacher) confirmNewOwner() error {
 	if !a.wait.isCutover || a.route == nil || a.group.Address.Name == a.wait.firstCell || a.standby != nil || !a.round.isReplayable || a.transaction.isStarted {
 		return nil
 	}
+	t := &a.transaction
+	isExplicit := t.isExplicit
 	stopTimeout := a.closeAtDeadline(a.backend, true)
 	readGuard{a.exchange}.sendGuard(guardForm{}, true)
 	a.sendSync()
 	err := a.receiveResponses()
+	// The server's status is that of the guard's transaction, which precedes the client's BEGIN.
+	t.isExplicit = isExplicit
 	if !stopTimeout() && ignoreInterruption(err) == nil {
 		a.discardBackend()
 		return &backendError{cause: os.ErrDeadlineExceeded}
 	}
+	if errors.Is(err, errInterrupted) && !a.round.retry.isScheduled() {
+		// The client has got the guard's error. The backend lacks the prelude, so it would commit the transaction's later statements.
+		t.isFailed = isExplicit
+		a.state.abandonBackend()
+	}
 	if err == nil {
 		// That guard's transaction has ended, and the statement needs its own.
-		a.round.isGuarded, a.round.hasSentGuard, a.round.hasPassedGuard, a.transaction.guard.hasSettings = false, false, false, false
+		a.round.isGuarded, a.round.hasSentGuard, a.round.hasPassedGuard, t.guard.hasSettings = false, false, false, false
 	}
 	return err
 }

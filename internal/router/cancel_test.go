@@ -20,3 +20,20 @@ func TestCancellationThatPrecedesTheStatementIsRepeated(t *testing.T) {
 		f.requireCode(pgerrcode.QueryCanceled, <-result)
 	})
 }
+
+func TestErrorOfTheNewOwnersGuardFailsTheOpenTransaction(t *testing.T) {
+	runInBothProtocols(t, func(f *fixture, runSQL func(*pgx.Conn, string) error) {
+		conn := f.connectClient("app@1")
+		f.executeSQL(conn, "BEGIN", "SAVEPOINT before_write")
+		f.moveTenantUnannounced()
+		definition := f.queryText(f.admins[1], "SELECT pg_get_functiondef('cellshift.admit_tenant'::regproc)")
+		f.executeSQL(f.admins[1], `CREATE OR REPLACE FUNCTION cellshift.admit_tenant(tenant text, max_wait_ms integer, minimum_epoch bigint) RETURNS text
+			LANGUAGE plpgsql AS $$ BEGIN RAISE query_canceled; END $$`)
+		f.requireCode(pgerrcode.QueryCanceled, runSQL(conn, incrementSQL))
+		require.EqualValues(f.t, 'E', conn.PgConn().TxStatus())
+		f.executeSQL(f.admins[1], definition)
+		f.requireCode(pgerrcode.InFailedSQLTransaction, runSQL(conn, incrementSQL))
+		f.executeSQL(conn, "ROLLBACK")
+		require.Equal(f.t, "0", f.queryText(conn, counterSQL))
+	})
+}
