@@ -15,9 +15,11 @@
 My first guess, that the first cause explained the report, was wrong. Direct connections lost 1 of 3,200 in the same runs.
 The protocol does not promise that a cancel request takes effect, and I did not find the cause of the remaining three.
 
-**Cost.** A routine that catches `query_canceled` and continues is cancelled again.
+**Cost.** A routine that caught `query_canceled` and continued was cancelled again.
 
 **Test.** `TestCancellationThatPrecedesTheStatementIsRepeated`. The other rows are races, and have only the measurement.
 
-**A regression, open.** The tester of this fix showed that cost in `clients/repeated-cancel-aborts-exception-handler`. The fix stays, because lost cancellations need no special code.
-Left to try: repeat only a cancel request that arrives soon after its statement was sent.
+**That regression** was shown by the tester of this fix, in `clients/repeated-cancel-aborts-exception-handler`. A server discards the signal only between messages, so a message that began before it has received it.
+Before each repetition the router now reads the backend's `query_start` on another connection, and skips the repetition if that precedes the last cancel request. It compares durations, so the clocks need not agree.
+A threshold on the time since the statement was sent was rejected by reasoning: the load that loses cancellations also delays the statement's start.
+**Cost:** up to four short queries for a request that outlasts its cancellation by 100 ms. If one fails, or `track_activities` is off, the request is repeated as before. So it is for a later statement of the pipeline.

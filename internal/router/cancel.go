@@ -51,6 +51,9 @@ type cancelState struct {
 	target *pool.Backend
 	// closeCause is not nil if the router has closed target.
 	closeCause error
+	// cancelledBackend got the last cancel request, which was sent after cancelTime.
+	cancelledBackend *pool.Backend
+	cancelTime       time.Time
 }
 
 func (c *cancelState) setTarget(backend *pool.Backend) {
@@ -207,12 +210,28 @@ func (c *cancelState) cancelRequest(ctx context.Context) {
 func (c *cancelState) repeatCancellation(ctx context.Context, requestNumber uint64) {
 	for delay := firstCancelRepeatDelay; delay < maxCancelDelay && c.requestNumber.Load() <= requestNumber; delay *= 2 {
 		time.Sleep(delay)
+		if !c.isCancellationPending(requestNumber) || c.hasCancelledRunningMessage() {
+			continue
+		}
 		c.mutex.Lock()
-		if c.requestNumber.Load() == requestNumber && len(c.requests) > 0 {
+		if c.isCancellationPending(requestNumber) {
 			c.cancelTarget(ctx)
 		}
 		c.mutex.Unlock()
 	}
+}
+
+func (c *cancelState) isCancellationPending(requestNumber uint64) bool {
+	return c.requestNumber.Load() == requestNumber && len(c.requests) > 0
+}
+
+// hasCancelledRunningMessage reports whether the server's current message began before the last cancel request, and so has received it.
+// A repetition would interrupt its handler for query_canceled.
+func (c *cancelState) hasCancelledRunningMessage() bool {
+	c.mutex.Lock()
+	target, cancelledBackend, cancelTime := c.target, c.cancelledBackend, c.cancelTime
+	c.mutex.Unlock()
+	return target != nil && target == cancelledBackend && target.HasMessageStartedBefore(cancelTime)
 }
 
 // cancelTarget requires c.mutex.
@@ -220,6 +239,7 @@ func (c *cancelState) cancelTarget(ctx context.Context) {
 	if c.target == nil {
 		return
 	}
+	c.cancelledBackend, c.cancelTime = c.target, time.Now()
 	if err := c.target.Cancel(ctx); err != nil {
 		// The request can still arrive, so the backend must never serve another statement.
 		slog.Warn("cancel request failed; closing the backend", "error", err)
