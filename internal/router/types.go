@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/router/pool"
@@ -34,6 +35,7 @@ type typeTranslator struct {
 
 // shownNumbers are those that a client has seen for the OIDs of one cell. A type keeps its number for that client when it is renamed or committed.
 type shownNumbers struct {
+	catalog     *pool.TypeCatalog
 	serverStart string
 	numbers     map[uint32]pool.TypeNumber
 	// oids omits the numbers that equal their OID.
@@ -82,13 +84,40 @@ func (t *typeTranslator) getShownNumbers() *shownNumbers {
 	cell, serverStart := t.attachment.group.Address.Name, t.getSnapshot().ServerStart
 	shown := t.shown[cell]
 	if shown == nil || shown.serverStart != serverStart {
-		shown = &shownNumbers{serverStart: serverStart, numbers: map[uint32]pool.TypeNumber{}, oids: map[pool.TypeNumber]shownOID{}}
+		shown = &shownNumbers{catalog: &t.attachment.group.Types, serverStart: serverStart, numbers: map[uint32]pool.TypeNumber{}, oids: map[pool.TypeNumber]shownOID{}}
 		if t.shown == nil {
 			t.shown = map[domain.CellName]*shownNumbers{}
+		}
+		for otherCell, other := range t.shown {
+			if otherCell != cell {
+				shown.inheritNumbers(t.getSnapshot(), other)
+			}
 		}
 		t.shown[cell] = shown
 	}
 	return shown
+}
+
+// inheritNumbers keeps the numbers that the client has seen on another cell, for the types that a migration has since given new ones.
+// Its prepared statements and codecs rely on them. snapshot is that of the cell of s.
+func (s *shownNumbers) inheritNumbers(snapshot *pool.TypeSnapshot, other *shownNumbers) {
+	// The other cell's snapshot can precede the migration.
+	getOtherSnapshot := sync.OnceValue(func() *pool.TypeSnapshot {
+		other.catalog.ReloadSnapshot()
+		return other.catalog.GetSnapshot()
+	})
+	for number, shown := range other.oids {
+		if !number.IsDerived() || snapshot.OIDs[number] != 0 || s.oids[number].oid != 0 {
+			continue
+		}
+		otherSnapshot := getOtherSnapshot()
+		if otherSnapshot == nil || otherSnapshot.ServerStart != other.serverStart {
+			return
+		}
+		if oid := snapshot.OIDs[otherSnapshot.Types[shown.oid].Number]; oid != 0 && s.numbers[oid] == 0 {
+			s.numbers[oid], s.oids[number] = number, shownOID{oid, shown.transactionCount}
+		}
+	}
 }
 
 // findType returns the zero value for a temporary type, or an uncommitted one that readUncommittedTypes has not found.
