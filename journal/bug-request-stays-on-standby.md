@@ -17,4 +17,4 @@ A function with a handler for `OTHERS` reported success, and had written nothing
 
 **Test.** `TestRequestLeavesTheStandbyWhenItsTransactionEnds`.
 
-**Open,** found by the tester of this fix, and not attempted. A remainder of one statement has no implicit transaction block, so `LOCK` fails: `clients/split-standby-string-refuses-lock`.
+**`COMMIT; LOCK` failed,** as the tester of this fix found, because a remainder of one statement has no implicit transaction block. A hidden `SHOW` now precedes such a `LOCK` (`clients/split-standby-string-refuses-lock`).

@@ -3,7 +3,7 @@
 An earlier tester's fuzzer sends random protocol messages through a router and to PostgreSQL 18, and compares the responses and the final rows. It had hidden three error codes. This run printed all of them, with and without changes of tenant and pinning statements, and without moves.
 
 Of 12,196 sessions, 9,691 were equal, 2,352 ended at the router's refusal of a change of tenant, and 153 differed. Those were grouped by their first differing message, and one of each group was minimized.
-None began with a different row, and no equal session left different data. A session is not compared after its first difference. None of these is fixed.
+None began with a different row, and no equal session left different data. A session is not compared after its first difference. Only the second of these is fixed.
 
 | Request | Router | Direct | Cause |
 |---|---|---|---|
@@ -33,7 +33,8 @@ A later run minimized each differing session, also with standby reads. Of 3,738 
 | 1 | An isolation level after a `Parse` succeeds instead of failing, because the request is repeated on the primary. |
 
 A first run with standby reads also showed `transaction_read_only` as `on`, which was then left out of the comparison, and 25006 for `NOTIFY` in a READ ONLY transaction.
-`clients/guard-changes-implicit-transaction` is the expected failure for the needless errors. They need a guard outside the statement's transaction, which would not protect it.
+`clients/guard-changes-implicit-transaction` shows the needless errors. A `CALL` that directly follows `COMMIT` or `ROLLBACK` now gets its guard in a transaction of its own, like one that begins a request, at one more round trip.
+The isolation level after `NOTIFY` or `LISTEN` is still an expected failure, and no fix was built. Any guard takes the snapshot. Without one, a stale route would fail the commit of `BEGIN; NOTIFY` with 40001, where the router now repeats the statement.
 
 ## The timeout of `TestRandomChangesOfTenantEqualADirectConnection`
 

@@ -48,7 +48,7 @@ func (g readGuard) guardStatement(info *sqlscan.Statement, sql string, isIrrever
 	t := &g.transaction
 	switch {
 	case t.tenant == nil || info.Kind == sqlscan.KindLock:
-	case isIrreversible && info.Kind == sqlscan.KindStandalone && !t.isStarted && len(t.prelude) == 0:
+	case isIrreversible && info.Kind == sqlscan.KindStandalone && (!t.isStarted && len(t.prelude) == 0 || t.isAfterTransactionEnd):
 		if err := g.runSessionGuard(); err != nil {
 			return err
 		}

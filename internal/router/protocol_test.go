@@ -132,6 +132,12 @@ var protocolCases = map[string][]messages{
 		newQuery("VACUUM item"), newPipeline("CREATE INDEX CONCURRENTLY ON item (n)"), newPipeline("CALL insert_two(10)"),
 		newQuery("DO 'BEGIN " + strings.ReplaceAll(incrementSQL, "'", "''") + "; COMMIT; END'"), newQuery("BEGIN"), newQuery("CALL insert_two(20)"),
 	},
+	"procedure after the end of a transaction in one pipeline": {
+		newPipeline("BEGIN", incrementSQL, "COMMIT", "CALL insert_two(10)", counterSQL), newPipeline("BEGIN", incrementSQL, "ROLLBACK", "CALL insert_two(20)"),
+		newPipeline("BEGIN", "SELECT 1 / 0", "COMMIT", "CALL insert_two(30)"), newPipeline("ROLLBACK", "CALL insert_two(40)"),
+		newPipeline("BEGIN", incrementSQL, "COMMIT AND CHAIN", "CALL insert_two(50)"), newPipeline("ROLLBACK", "VACUUM item"),
+		newQuery("SELECT count(*), sum(n) FROM item WHERE org_id = '1'"),
+	},
 	"simple COPY": {
 		newQuery("COPY item (org_id, id) FROM STDIN"), {&pgproto3.CopyData{Data: []byte("1\t2\n")}, &pgproto3.CopyDone{}},
 		newQuery("ROLLBACK"), newQuery("SELECT count(*) FROM item WHERE org_id = '1'"),

@@ -13,6 +13,9 @@ import (
 // tenantPlaceholderSQL replaces SET cellshift.tenant in a text with several statements, to give it a response.
 const tenantPlaceholderSQL = "SET LOCAL " + sqlscan.TenantSetting + " = ''"
 
+// implicitBlockSQL takes no snapshot. It gives an implicit transaction block to the only statement that remains of a split string.
+const implicitBlockSQL = "SHOW transaction_isolation;"
+
 // script is the text of a Query with the router's statements inserted.
 type script struct {
 	original string
@@ -55,6 +58,9 @@ func (tr *translator) sendAdmittedScript(sql string, statements []sqlscan.Statem
 	needsGuard, canReplay := tr.transaction.tenant != nil, !hasCopyIn(statements)
 	if needsGuard && len(statements) == 1 && canReplay && tr.guard.trySendBoundGuard(&statements[0], sql) {
 		needsGuard = false
+	}
+	if len(statements) == 1 && statements[0].Kind == sqlscan.KindLock {
+		edited.insertStatement(statements[0].Start, implicitBlockSQL, originRouter)
 	}
 	for index := range statements {
 		info := &statements[index]

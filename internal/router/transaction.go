@@ -32,6 +32,8 @@ type transaction struct {
 	hasSnapshot bool
 	// hasEndedOnStandby means that COMMIT or ROLLBACK has been translated for a standby, and leaveStandby has not run since.
 	hasEndedOnStandby bool
+	// isAfterTransactionEnd means that the last translated statement is COMMIT or ROLLBACK, without AND CHAIN.
+	isAfterTransactionEnd bool
 	// mayHaveNewTypes means that DDL has followed the last readUncommittedTypes.
 	mayHaveNewTypes bool
 	// isStandalone means that the last statement to access data can have committed by itself.
@@ -102,6 +104,7 @@ func (tr *translator) recordExecution(info *sqlscan.Statement, sql string) {
 // recordProgress is the part of recordExecution that does not concern the tenant.
 func (tr *translator) recordProgress(info *sqlscan.Statement, sql string) {
 	t := &tr.transaction
+	t.isAfterTransactionEnd = endsTransaction(*info) && info.Flags.Has(sqlscan.FlagPlain)
 	switch info.Kind {
 	case sqlscan.KindBegin, sqlscan.KindSetup:
 		t.isExplicit = t.isExplicit || info.Kind == sqlscan.KindBegin
