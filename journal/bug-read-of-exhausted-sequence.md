@@ -11,7 +11,10 @@ Counting such a read as a write was rejected, because every `pg_dump` would then
 On such a cell the check also follows SQL that names one, and every statement if a view reads a sequence's position. Dynamic SQL was a wrong guess: its test passed without the fix, since `check_owner` already followed it.
 Listing the sequences themselves was rejected by reasoning, since each sign-up would make every router read the cell's code again. With a text key, a table such as `ticket_comment` can match `ticket_{tenant}`; its reads are then replayed at a cutover too, or fail with `40001`.
 
-**Not fixed.** Nothing follows the statement of a direct connection (`histories/direct-read-returns-exhausted-sequence-position`). With a text key, a sequence after a comma in `FROM` is not told from a column (`histories/comma-join-returns-exhausted-sequence-position`).
+**Not fixed.** Nothing follows the statement of a direct connection (`histories/direct-read-returns-exhausted-sequence-position`).
+
+**After a comma.** With a text key, the expression could not tell a sequence in a `FROM` list from a column, so it ignored commas. It also lacked the schema and an end anchor, so `org_{tenant}.ticket` matched the table `tickets`.
+The router's lexer now finds the relations of `FROM` lists, and the expression matches whole names (`histories/comma-join-returns-exhausted-sequence-position`, `TestHasReadRelation`, `TestReadPatternMatchesWholeNames`).
 
 **Test.** `histories/routed-read-returns-exhausted-sequence-position`, and its variants `select-star-…` and `indirect-read-…`.
 

@@ -24,4 +24,5 @@ Translation by key misses aliases, and would break tools that join the OIDs of o
 
 **Tests.** `clients/renamed-type-keeps-oid-across-move-and-restart`, `clients/django-migration-caches-uncommitted-hstore-oid`, `internal/typenumber`. `clients/type-oid-differs-in-json-and-after-rename` now fails only for JSON and a row type.
 
-**Open,** found by the tester of this fix, and not attempted. The client's `search_path` changes the key of an uncommitted composite type with a user-defined attribute: `clients/uncommitted-composite-with-enum-gets-other-oid`.
+**A composite type's key** depended on the client's `search_path` while it was uncommitted, because `regtype` printed its attributes' types. The tester of this fix found that.
+`pg_identify_object` now prints them, with the same text as before for a committed type, so no number changes (`clients/uncommitted-composite-with-enum-gets-other-oid`, `TestCompositeTypeNamesEqualThoseOfRegtype`).

@@ -30,7 +30,9 @@ const ApplicationObjectsSQL = `WITH
 
 // UserTypesSQL is a FROM item for the user-defined types that are not temporary, as types, with their namespaces.
 const UserTypesSQL = `pg_type AS types JOIN pg_namespace ON pg_namespace.oid = typnamespace AND types.oid >= 16384 AND NOT starts_with(nspname, 'pg_temp_')
-	LEFT JOIN (SELECT attrelid, string_agg(concat(' ', attname, ' ', atttypid::regtype), ',' ORDER BY attnum) AS attributes
+	LEFT JOIN (SELECT attrelid, string_agg(concat(' ', attname, ' ',
+			-- Unlike a cast to regtype, this does not depend on search_path, which is the client's for an uncommitted type.
+			regexp_replace((pg_identify_object('pg_type'::regclass, atttypid, 0)).identity, '^pg_catalog[.]', '')), ',' ORDER BY attnum) AS attributes
 		FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid AND relkind = 'c' AND NOT attisdropped GROUP BY attrelid) AS composites ON attrelid = typrelid`
 
 // TypeNameSQL is the qualified name of such a type. For a composite type that belongs to no table or view, its attributes follow.
@@ -39,10 +41,14 @@ const TypeNameSQL = `concat(nspname, '.', typname, attributes)`
 // TypeDigestSQL returns a value that changes with the OIDs, names and kinds of those types, and at a restart of the server.
 const TypeDigestSQL = `SELECT concat(extract(epoch FROM pg_postmaster_start_time()), ' ', sum(hashtextextended(concat(typtype, ` + TypeNameSQL + `), types.oid::int8))) FROM ` + UserTypesSQL
 
+// sequenceNamesDigestSQL returns a value that changes with the names of the sequences. It is NULL if tenants have their own, since each sign-up would change it.
+const sequenceNamesDigestSQL = `SELECT sum(hashtextextended(relname::text, relnamespace::int8)) FROM pg_sequence JOIN pg_class ON pg_class.oid = seqrelid
+	WHERE relpersistence <> 't' AND NOT EXISTS (SELECT FROM tenant_sequence_pattern)`
+
 // FormatCodeDigestSQL returns a query for a value that changes with ApplicationObjectsSQL, for one that changes with the
 // installation of the fence, and with the rows of pg_db_role_setting for which roleCondition holds, and for TypeDigestSQL.
 func FormatCodeDigestSQL(roleCondition string) string {
-	return ApplicationObjectsSQL + `SELECT concat(count(*), ' ', sum(version::text::int8)),
+	return ApplicationObjectsSQL + `SELECT concat(count(*), ' ', sum(version::text::int8), ' ', (` + sequenceNamesDigestSQL + `)),
 			(SELECT concat(to_regnamespace('cellshift')::oid, ' ', md5(string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole))) FROM pg_db_role_setting
 			WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND ` + roleCondition + `), (` + TypeDigestSQL + `)
 		FROM (SELECT xmin FROM routines UNION ALL SELECT xmin FROM rules UNION ALL SELECT xmin FROM policies UNION ALL SELECT xmin FROM defaults

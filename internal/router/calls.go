@@ -14,7 +14,7 @@ func findCallEffects(group *pool.Group, info *sqlscan.Statement, sql string, has
 		return effects
 	}
 	// FROM and TABLE imply FlagConditional, so a long INSERT ... VALUES is not searched.
-	if info.Flags.Has(sqlscan.FlagConditional) && group.Catalog.NamesTenantSequence(sql) {
+	if info.Flags.Has(sqlscan.FlagConditional) && group.Catalog.NamesTenantSequence(sql, hasBackslashEscapes) {
 		effects.Flags |= sqlscan.FlagReadsSequencePosition
 	}
 	mayWrite := info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagWrites)
@@ -38,7 +38,8 @@ func (tr *translator) admitCalls(info *sqlscan.Statement, sql string, arguments 
 			"Name the tenant with SET, or with set_config in the statement itself."))
 	}
 	tr.transaction.effects |= effects.Flags
-	if tr.standby != nil && (effects.Flags | info.Flags).Has(sqlscan.FlagTakesAdvisoryLock|sqlscan.FlagReadsSequencePosition) {
+	if tr.standby != nil && ((effects.Flags | info.Flags).Has(sqlscan.FlagTakesAdvisoryLock|sqlscan.FlagReadsSequencePosition) ||
+		info.Kind.AccessesData() && tr.group.Catalog.NamesSequenceRelation(sql, tr.settings.parameters.HasBackslashEscapes)) {
 		return tr.refuseStandbyLock()
 	}
 	// A transaction block on a standby is READ ONLY, so the primary would refuse its write too.
@@ -62,6 +63,7 @@ func (tr *translator) admitCalls(info *sqlscan.Statement, sql string, arguments 
 		tr.backend.RecordDataAccess()
 	}
 	tr.backend.IsProcessChanged = tr.backend.IsProcessChanged || effects.ChangesProcess
+	tr.mayKnowServerProcessID = tr.mayKnowServerProcessID || effects.ChangesProcess
 	var names []string
 	for _, prefix := range effects.NamePrefixes {
 		for _, constant := range sqlscan.ListStrings(sql, tr.settings.parameters.HasBackslashEscapes) {

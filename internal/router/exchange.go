@@ -43,6 +43,8 @@ type exchange struct {
 	avoidsSessionTenant bool
 	// avoidsStandbys means that a transaction has failed because it needed the primary. It is never cleared.
 	avoidsStandbys bool
+	// mayKnowServerProcessID means that a statement can have called pg_backend_pid(). It is never cleared.
+	mayKnowServerProcessID bool
 
 	attachment
 	// A retry restores transaction, begins a new round, and keeps wait.

@@ -66,6 +66,7 @@ func (k *stateKeeper) relayNotification() error {
 	case message.GetType() == wire.ParameterStatus:
 		k.backend.RecordParameter(message)
 	default:
+		k.translateNotifications(message)
 		if _, err := k.client.Write(message); err != nil {
 			return err
 		}

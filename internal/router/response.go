@@ -123,6 +123,7 @@ func (r responseReader) handleResponses() error {
 		case wire.NoticeResponse:
 			err = r.handleNotice(current, message)
 		case wire.NotificationResponse:
+			r.translateNotifications(message)
 			r.client.Output = append(r.client.Output, message...)
 		case wire.CopyInResponse:
 			err = r.startCopy(message)

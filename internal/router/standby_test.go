@@ -191,3 +191,16 @@ func TestRequestLeavesTheStandbyWhenItsTransactionEnds(t *testing.T) {
 	}
 	require.Equal(t, "77MB", f.queryText(conn, "SHOW work_mem"))
 }
+
+func TestSequencePositionIsReadOnThePrimary(t *testing.T) {
+	f, _ := newServerFixture(t, pgtest.Options{Standbys: 1})
+	pgtest.Exec(t, f.cells[0].AppDSN, `CREATE SEQUENCE invoice_number; SELECT nextval('invoice_number');
+		CREATE VIEW inner_view AS SELECT last_value AS position FROM invoice_number; CREATE VIEW outer_view AS TABLE inner_view;
+		CREATE VIEW catalog_view AS SELECT last_value AS position FROM pg_sequences WHERE sequencename = 'invoice_number';
+		CREATE FUNCTION get_position() RETURNS bigint LANGUAGE sql AS 'TABLE outer_view'`)
+	conn := f.connectForStandbyReads()
+	for _, sql := range []string{"SELECT * FROM (SELECT) AS one_row, public.invoice_number", "TABLE outer_view", "TABLE catalog_view", "SELECT get_position()"} {
+		f.waitForStandbyRead(conn)
+		require.Equal(t, "1", f.queryText(conn, sql), sql)
+	}
+}

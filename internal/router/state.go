@@ -71,6 +71,7 @@ func (k *stateKeeper) finishBackendRound() error {
 
 func (k *stateKeeper) relayBackendReports() {
 	k.settings.reportParameters(&k.client, k.backend.Parameters)
+	k.translateNotifications(k.backend.Notifications)
 	k.client.Output = append(k.client.Output, k.backend.Notifications...)
 	k.backend.Notifications = nil
 }

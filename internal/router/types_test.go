@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 func (f *fixture) describeType(conn *pgx.Conn, name string) uint32 {
@@ -147,4 +148,11 @@ func TestBinaryCopyHasTypeNumbers(t *testing.T) {
 	f.requireCode(pgerrcode.UndefinedColumn, f.trySQL(conn, "COPY item (absent) TO STDOUT (FORMAT binary)"))
 	f.executeSQL(conn, "COPY ("+incrementSQL+" RETURNING n) TO STDOUT (FORMAT binary)")
 	require.Equal(t, "1", f.queryText(f.admins[0], counterSQL))
+}
+
+func TestCompositeTypeNamesEqualThoseOfRegtype(t *testing.T) {
+	f := newFixture(t)
+	const attributes = ` a integer, b text[], c public.mood, d public.mood[], e "char", f bit, g character, h timestamp with time zone, i information_schema.sql_identifier`
+	f.executeSQL(f.admins[0], "CREATE TYPE public.sample AS ("+attributes+")")
+	require.Equal(t, "public.sample"+attributes, f.queryText(f.admins[0], "SELECT "+pg.TypeNameSQL+" FROM "+pg.UserTypesSQL+" WHERE typname = 'sample'"))
 }

@@ -87,7 +87,6 @@ type SequenceRules struct {
 	exactKinds map[TableName]SequenceKind
 	patterns   []sequencePattern // in the order of the file
 	hasUUIDKey bool
-	hasTextKey bool
 }
 
 type sequencePattern struct {
@@ -97,7 +96,7 @@ type sequencePattern struct {
 
 func newSequenceRules(rules []sequenceRule, rootKey Column) SequenceRules {
 	class := rootKey.dataType.getClass()
-	result := SequenceRules{exactKinds: map[TableName]SequenceKind{}, hasUUIDKey: class == classUUID, hasTextKey: class != classUUID && class != classInteger}
+	result := SequenceRules{exactKinds: map[TableName]SequenceKind{}, hasUUIDKey: class == classUUID}
 	keyExpression := ".+"
 	if class == classInteger {
 		keyExpression = "(0|-?[1-9][0-9]*)"
@@ -169,24 +168,17 @@ func (rules SequenceRules) ListMatchers() []SequenceMatcher {
 	return matchers
 }
 
-// FormatReadPattern returns a regular expression for SQL that can read a tenant's own sequence as a relation. It is empty if there is no such entry.
+// FormatReadPattern returns a regular expression for the relation names in SQL that can denote a tenant's own sequence: the schema,
+// which is empty for an unqualified name, then U+0001 and the name. It is empty if there is no such entry.
 func (rules SequenceRules) FormatReadPattern() string {
-	var names []string
+	var alternatives []string
 	for _, pattern := range rules.patterns {
 		if pattern.kind == SequenceTenant {
-			_, name, _ := strings.Cut(strings.TrimSuffix(pattern.expression.String(), "$"), "\x00")
-			names = append(names, name)
+			schema, name, _ := strings.Cut(strings.TrimPrefix(pattern.expression.String(), "(?s)^"), "\x00")
+			alternatives = append(alternatives, "(?s)^("+schema+`)?\x01`+name)
 		}
 	}
-	if len(names) == 0 {
-		return ""
-	}
-	// With a text key, a column's name can match too, so a comma does not count as the start of a relation.
-	start := `\b(from|join|table)\b`
-	if !rules.hasTextKey {
-		start = "(" + start + "|,)"
-	}
-	return `(?is)` + start + `\s*(("[^"]+"|[^\s.]+)\.)?"?(` + strings.Join(names, "|") + ")"
+	return strings.Join(alternatives, "|")
 }
 
 // ListStandaloneSequences returns the application's standalone sequences, in the order of their names.

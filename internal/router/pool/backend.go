@@ -137,6 +137,9 @@ func dialBackendSocket(ctx context.Context, network, address string) (net.Conn, 
 // GetGroup returns the group of the backend's pool.
 func (b *Backend) GetGroup() *Group { return b.pool.catalog.group }
 
+// GetProcessID returns that of the server process.
+func (b *Backend) GetProcessID() uint32 { return b.cancel.ProcessID }
+
 // CanServe reports whether the backend belongs to server.
 func (b *Backend) CanServe(server *Server) bool { return b.pool == server.Pool }
 

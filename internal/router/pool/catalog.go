@@ -49,8 +49,8 @@ var (
 			WHERE lanname IN ('c', 'internal') AND proparallel <> 's' AND provolatile <> 'i' AND EXISTS (SELECT FROM cached_sequences)
 		UNION ALL SELECT '', '` + cachedSequenceMarker + `', '', false WHERE EXISTS (SELECT FROM cached_sequences)
 		UNION ALL SELECT '', '` + tenantSequenceMarker + `', description, false FROM tenant_sequence_pattern
-		UNION ALL SELECT '', 'sql', 'SELECT last_value', false FROM tenant_sequence_pattern WHERE EXISTS (
-			SELECT FROM rules WHERE ev_action::text ~ format(':(relkind S|relid %s|funcid %s) ', 'pg_sequences'::regclass::oid, 'pg_sequence_last_value'::regproc::oid))
+		UNION ALL SELECT '', 'sql', 'SELECT last_value', false FROM tenant_sequence_pattern WHERE EXISTS (` + sequenceViewsSQL + `)
+		UNION ALL SELECT '', '` + sequenceRelationMarker + `', concat(nspname, chr(1), relname), false FROM ` + sequenceRelationsSQL + `
 		UNION ALL SELECT '', '` + writeRuleMarker + `', '', false WHERE EXISTS (SELECT FROM rules WHERE ev_type <> '1')
 		UNION ALL SELECT '', '` + globalTableMarker + `', '', false FROM global_read_check
 		UNION ALL SELECT '', '', name, false FROM pg_settings
@@ -119,12 +119,6 @@ func (c *StateCatalog) GetImplicitEffects(mayWrite bool) CallEffects {
 
 // HasFunction reports whether the cell has a function of that name, in another language than C.
 func (c *StateCatalog) HasFunction(name string) bool { return c.code.Load().functionNames[name] }
-
-// NamesTenantSequence reports whether sql can read a tenant's own sequence as a relation.
-func (c *StateCatalog) NamesTenantSequence(sql string) bool {
-	pattern := c.code.Load().tenantSequencePattern
-	return pattern != nil && pattern.MatchString(sql)
-}
 
 // HasWriteRule reports whether the application has a rule on INSERT, UPDATE or DELETE.
 func (c *StateCatalog) HasWriteRule() bool { return c.code.Load().hasWriteRule }

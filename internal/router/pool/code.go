@@ -15,6 +15,8 @@ const (
 	cachedSequenceMarker = "cached sequence"
 	// tenantSequenceMarker has the result of tenancy.SequenceRules.FormatReadPattern.
 	tenantSequenceMarker = "tenant sequence"
+	// sequenceRelationMarker has the schema and the name of a sequence, or of a view that reads one.
+	sequenceRelationMarker = "sequence relation"
 	// writeRuleMarker reports a rule that is not a view's.
 	writeRuleMarker = "write rule"
 	// globalTableMarker reports a cell with global tables.
@@ -53,8 +55,7 @@ type codeSummary struct {
 	// readsSequenceState means that some code names currval or lastval, or can call them for a statement that does not name that code.
 	hasCachedSequence, readsSequenceState bool
 	hasWriteRule, hasGlobalTables         bool
-	// tenantSequencePattern is nil unless tenants have their own sequences.
-	tenantSequencePattern *regexp.Regexp
+	sequenceRelations                     sequenceRelations
 }
 
 // serverLocalFlags are the effects that reach only the sessions of one server.
@@ -148,23 +149,19 @@ func (g callGraph) findCallers(names ...string) map[string]bool {
 
 // summarizeCode takes the rows of codeSQL.
 func summarizeCode(digest string, rows [][]string) *codeSummary {
-	summary := &codeSummary{digest: digest, callEffects: map[string]CallEffects{}, functionNames: map[string]bool{}}
+	summary := &codeSummary{digest: digest, callEffects: map[string]CallEffects{}, functionNames: map[string]bool{}, sequenceRelations: newSequenceRelations(rows)}
 	graph := callGraph{callers: map[string][]string{}, constants: map[string][]string{}}
 	ownEffects := map[string]CallEffects{}
 	var immutableNames, readerNames []string
 	// The value is true if a read can call the function. The empty name stands for the expressions of views, policies and defaults.
 	implicitCalls := map[string]bool{"": true}
-	if index := slices.IndexFunc(rows, func(row []string) bool { return row[1] == tenantSequenceMarker }); index >= 0 {
-		// A byte that is not UTF-8 matches the replacement character. The result is nil for a comment that is not the fence's.
-		summary.tenantSequencePattern, _ = regexp.Compile(string([]rune(rows[index][2])))
-	}
 	for _, row := range rows {
 		name, language, text := row[0], row[1], row[2]
 		summary.readsSequenceState = summary.readsSequenceState || sequenceReadPattern.MatchString(text)
 		switch language {
 		case cachedSequenceMarker:
 			summary.hasCachedSequence = true
-		case tenantSequenceMarker:
+		case tenantSequenceMarker, sequenceRelationMarker:
 		case writeRuleMarker:
 			summary.hasWriteRule = true
 		case globalTableMarker:
@@ -181,7 +178,7 @@ func summarizeCode(digest string, rows [][]string) *codeSummary {
 				// An immutable function, such as a cast with a handler, inserts no row.
 				scanned.Flags &^= sqlscan.FlagWritesUnfenced
 			}
-			if pattern := summary.tenantSequencePattern; pattern != nil && pattern.MatchString(text) {
+			if sqlscan.HasReadRelation(text, false, summary.sequenceRelations.hasRelation) {
 				scanned.Flags |= sqlscan.FlagReadsSequencePosition
 			}
 			summary.addScannedCode(scanned)
