@@ -172,7 +172,13 @@ func TestProcedureInAPipelineSeesNoEarlierTenant(t *testing.T) {
 	pgtest.Exec(t, f.cells[0].AppDSN, "CREATE PROCEDURE return_one(INOUT one int) LANGUAGE sql AS 'SELECT 1'")
 	_, err := runPipeline(connectWithEarlierTenant(), "BEGIN", "SELECT 1", "COMMIT", "CALL return_one(NULL)")
 	require.NoError(t, err)
-	conn, afterRollback := connectWithEarlierTenant(), []string{"BEGIN", "SELECT 1", "ROLLBACK", "BEGIN", "SELECT 1", "COMMIT", "CALL return_one(NULL)"}
+	// Directly after the end of a transaction, the guard commits by itself, so the procedure's ROLLBACK cannot undo it.
+	for _, end := range []string{"COMMIT", "ROLLBACK"} {
+		tenant, err := runPipeline(connectWithEarlierTenant(), "BEGIN", "SELECT 1", "ROLLBACK", "BEGIN", "SELECT 1", end, "CALL read_tenant(false, NULL)")
+		require.NoError(t, err)
+		require.Equal(t, "2", tenant, end)
+	}
+	conn, afterRollback := connectWithEarlierTenant(), []string{"BEGIN", "SELECT 1", "ROLLBACK", "BEGIN", "SELECT 1", "COMMIT", "SELECT 1", "CALL return_one(NULL)"}
 	_, err = runPipeline(conn, afterRollback...)
 	f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, err)
 	_, err = runPipeline(conn, afterRollback...)
