@@ -5,11 +5,14 @@ DO $$ BEGIN
         CREATE SEQUENCE cellshift.global_deletion_number;
         ALTER TABLE cellshift.global_change ADD IF NOT EXISTS deletion_number bigint, ADD IF NOT EXISTS old_columns text[], ADD IF NOT EXISTS old_row text;
         ALTER TABLE cellshift.global_table
-            ADD IF NOT EXISTS id uuid NOT NULL DEFAULT gen_random_uuid(),
+            ADD IF NOT EXISTS id uuid,
             -- Replica: the id of the home's table at the last comparison. It outlasts a rename.
             ADD IF NOT EXISTS home_id uuid,
             -- Replica: a migration has created the table after its rule, and may have filled it on every cell.
             ADD IF NOT EXISTS is_created boolean NOT NULL DEFAULT false;
+        -- A volatile default in ADD would rewrite the table, which is then empty in the snapshot of a running mover's batch.
+        UPDATE cellshift.global_table SET id = gen_random_uuid() WHERE id IS NULL;
+        ALTER TABLE cellshift.global_table ALTER id SET DEFAULT gen_random_uuid(), ALTER id SET NOT NULL;
         -- Replica: the quoted names of the tables that it has compared. A new table with such a name holds copies of the home's rows.
         ALTER TABLE cellshift.global_state ADD IF NOT EXISTS replicated_tables text[] NOT NULL DEFAULT '{}';
     END IF;
