@@ -10,6 +10,13 @@ CUTOVERS ?= 500
 SEED ?= 1
 # The scripts of `make test-bugs`, as a pattern of `go test -run`: DIRECTORY or DIRECTORY/NAME.
 SCRIPTS ?=
+# The packages at a time, and the tests at a time in each. Go's default for both is the number of cores, with which logins time out.
+TEST_JOBS ?= $(shell expr $$(getconf _NPROCESSORS_ONLN) / 5 + 2)
+TEST = go test -count=1 -timeout=60m -tags=failpoints -p $(TEST_JOBS) -parallel $(TEST_JOBS) $(if $(RACE),-race)
+TEST_PACKAGES = $(or $(shell go list $(PACKAGES)),$(error PACKAGES=$(PACKAGES) matches no package))
+# test/manyrouters runs alone, because its 200 routers need four times the cores that a cluster's slot stands for.
+EXCLUSIVE_PACKAGES = $(filter %/test/manyrouters,$(TEST_PACKAGES))
+CONCURRENT_PACKAGES = $(filter-out %/test/manyrouters,$(TEST_PACKAGES))
 TIMED_TEST = go test -count=1 -timeout=15m -tags=failpoints $(TEST_FLAGS)
 
 .PHONY: build dist demo test test-bugs test-time-limits test-faults lint generate postgres clean help
@@ -25,7 +32,8 @@ demo: build postgres ## Move a tenant under load on a temporary cluster, and che
 
 # Results are not cached, because they depend on PostgreSQL and on a binary that the tests build.
 test: postgres ## Run all tests but those of test-bugs
-	go test -count=1 -timeout=60m -tags=failpoints $(if $(RACE),-race) $(PACKAGES) $(TEST_FLAGS)
+	@$(if $(CONCURRENT_PACKAGES),$(TEST) $(CONCURRENT_PACKAGES) $(TEST_FLAGS))
+	@$(if $(EXCLUSIVE_PACKAGES),$(TEST) $(EXCLUSIVE_PACKAGES) $(TEST_FLAGS))
 
 test-bugs: postgres ## Run the scripts that reproduce open and fixed bugs
 	go test -count=1 -timeout=0 ./test/bugs -run 'TestScripts/$(SCRIPTS)' -scripts $(TEST_FLAGS)
