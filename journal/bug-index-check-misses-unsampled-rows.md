@@ -21,6 +21,8 @@
 
 **A parameter of a C function** showed in neither a variant nor the source (`index-entry-depends-on-parameter-of-c-function`, `index-entry-depends-on-parameter-of-extension`). `quote_all_identifiers` is now a variant. And every row of every such B-tree is looked up after all: the lookup reads at most 100 entries of a value, and only a shorter list without the row is a violation. That costs three more transactions for each batch, also beside the final round. Its tester found a false refusal: `GROUP BY` used the equality of `citext`, and the lookup that of `text`. Rows are now grouped by their binary value (`index-with-citext-column-blocks-move`).
 
-**What remains.** Such a dependency in a predicate, in another kind of index, or with a value of 100 entries or more (`hash-index-entry-depends-on-parameter-of-extension`, an expected failure). SQL cannot read an index's entry for a given row, and refusing every function that calls an extension would refuse the usual trigram index on `unaccent`.
+**A parameter of an extension in another kind of index,** or in a predicate, had no lookup to show it (`hash-index-entry-depends-on-parameter-of-extension`). SQL cannot read an index's entry for a given row, and refusing every function that calls an extension would refuse the usual trigram index on `unaccent`. So the parameters of each extension whose function or operator the source names are now varied too: both Booleans, four labels of an enum, and the least and greatest number. They appear in `pg_settings` only once a call has loaded the library, which costs one more evaluation and transaction for each batch of such an index.
+
+**What remains.** A dependency that is in neither the variants nor the patterns, in a predicate, in another kind of index, or with a value of 100 entries or more: an extension's string parameter, or a lookup by name (`hash-index-entry-depends-on-lookup-by-name`, an expected failure). No list of them is complete.
 
 **Test.** `index-entry-of-rare-row-uses-owner-settings.sh` and `index-entry-of-late-row-uses-owner-settings.sh` in `test/bugs/documented`; `TestIndexesThatDependOnSettings`.

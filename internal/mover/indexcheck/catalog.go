@@ -38,13 +38,17 @@ const applicationIndexesSQL = `
 			UNION ALL SELECT name FROM (VALUES ('lc_time', '\mto_(char|date|timestamp)\M.*TM(mon|day|dy)'), ('lc_numeric', '\mto_(char|number)\M.*[09][GD][09]')) known(name, pattern) WHERE source ~* pattern
 			UNION ALL SELECT 'search_path' FROM regexp_matches(code, '(?<![.\w])(\w+)\s*\(', 'g') word
 			WHERE (SELECT count(DISTINCT pronamespace) > 1 FROM pg_proc WHERE proname = lower(word[1])::name AND oid >= 16384)) found(name)
-		WHERE NOT EXISTS (SELECT FROM unnest(settings) setting WHERE lower(split_part(setting, '=', 1)) = lower(name)))
+		WHERE NOT EXISTS (SELECT FROM unnest(settings) setting WHERE lower(split_part(setting, '=', 1)) = lower(name))),
+	extension_members(extension, member) AS MATERIALIZED (SELECT DISTINCT extname::text, coalesce(p.proname, o.oprname)::text
+		FROM pg_extension x JOIN pg_depend e ON e.refclassid = 'pg_extension'::regclass AND e.refobjid = x.oid AND e.deptype = 'e'
+			LEFT JOIN pg_proc p ON e.classid = 'pg_proc'::regclass AND p.oid = e.objid LEFT JOIN pg_operator o ON e.classid = 'pg_operator'::regclass AND o.oid = e.objid)
 	SELECT i.indexrelid::regclass::text, c.relname::text, i.indrelid, root::oid, i.indrelid::regclass::text, coalesce(pg_get_expr(i.indpred, i.indrelid), 'true'),
 		ARRAY(SELECT '(' || pg_get_indexdef(i.indexrelid, n, false) || ')' FROM generate_series(1, i.indnkeyatts) n ORDER BY n),
 		c.relam = (SELECT oid FROM pg_am WHERE amname = 'btree'),
 		row_number() OVER (PARTITION BY coalesce(pg_partition_root(i.indexrelid), i.indexrelid) ORDER BY c.relpages DESC) = 1,
 		EXISTS (SELECT FROM sources WHERE index_oid = i.indexrelid AND i.indpred::text ~ ('funcid ' || sources.oid || ' ')),
 		coalesce((SELECT min(name) FROM dependencies WHERE index_oid = i.indexrelid), ''),
+		ARRAY(SELECT DISTINCT extension FROM sources, extension_members WHERE index_oid = i.indexrelid AND strpos(lower(source), lower(member)) > 0),
 		concat_ws(' ', i.indexrelid, c.relfilenode, ARRAY(SELECT version FROM sources WHERE index_oid = i.indexrelid ORDER BY oid))
 	FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid, coalesce(pg_partition_root(i.indrelid), i.indrelid) root
 	WHERE c.relkind = 'i' AND i.indisvalid AND root = ANY ($1::oid[]) AND i.indexrelid = ANY (ARRAY(SELECT index_oid FROM calls))
@@ -61,6 +65,8 @@ type applicationIndex struct {
 	HasApplicationPredicate bool
 	// SourceDependency is a parameter that a function's source reads and its definition does not set, or unnamedDependency, or empty.
 	SourceDependency string
+	// Extensions have a function or an operator whose name occurs in a function's source.
+	Extensions []string
 	// Version changes with the index's storage and with its functions.
 	Version string
 }

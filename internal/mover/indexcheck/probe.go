@@ -41,6 +41,12 @@ var clientParameters = []clientParameter{
 	{"quote_all_identifiers", [...]string{"off", "on", "off", "on"}},
 }
 
+// extensionParametersSQL yields a clientParameter for each parameter that a client can set, of the extensions in the operand. A string has no known values.
+const extensionParametersSQL = `SELECT name, choices[1], choices[2], choices[3], choices[4] FROM (
+		SELECT name, CASE vartype WHEN 'bool' THEN '{off, on, off, on}' WHEN 'enum' THEN enumvals || enumvals || enumvals || enumvals ELSE ARRAY[min_val, max_val, min_val, max_val] END
+		FROM pg_catalog.pg_settings WHERE context = 'user' AND vartype <> 'string' AND pg_catalog.split_part(name, '.', 1) = ANY (%s::pg_catalog.text[])) parameter(name, choices)
+	ORDER BY name;`
+
 var planFilterPattern = regexp.MustCompile(`"(Join )?Filter": .*`)
 
 // indexProbe evaluates an index for some of its table's rows.
@@ -57,7 +63,11 @@ type variation struct{ changesRows, changesEntries bool }
 
 // findUnsafeDependency returns "" if the entries depend on no session's state, or if the index has those of the owner's settings.
 func (probe indexProbe) findUnsafeDependency(ctx context.Context) (string, error) {
-	found, err := probe.varyParameters(ctx, clientParameters...)
+	parameters, err := probe.listParameters(ctx)
+	if err != nil {
+		return "", err
+	}
+	found, err := probe.varyParameters(ctx, parameters...)
 	if err != nil {
 		return "", err
 	}
@@ -71,12 +81,36 @@ func (probe indexProbe) findUnsafeDependency(ctx context.Context) (string, error
 			return "", err
 		}
 	}
-	for _, parameter := range clientParameters {
+	for _, parameter := range parameters {
 		if found, err := probe.varyParameters(ctx, parameter); found.changesEntries || err != nil {
 			return parameter.name, err
 		}
 	}
 	return cmp.Or(probe.SourceDependency, unnamedDependency), nil
+}
+
+// listParameters returns clientParameters and the parameters of the index's extensions.
+func (probe indexProbe) listParameters(ctx context.Context) ([]clientParameter, error) {
+	if len(probe.Extensions) == 0 {
+		return clientParameters, nil
+	}
+	// An extension defines its parameters when a call loads its library, so the entries are evaluated first.
+	rows, err := probe.runScript(ctx, probe.getDigestsSQL()+fmt.Sprintf(extensionParametersSQL, pg.QuoteArray(probe.Extensions)))
+	if isEvaluationError(err) {
+		return clientParameters, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return slices.Concat(clientParameters, sliceutil.Map(rows[1:], func(row []string) clientParameter {
+		return clientParameter{row[0], [variantCount]string(row[1:])}
+	})), nil
+}
+
+// getDigestsSQL returns a query for one row, with the digests of the indexed rows and of their entries.
+func (probe indexProbe) getDigestsSQL() string {
+	// Unlike the text of a value, its binary form depends on no setting.
+	return fmt.Sprintf(`SELECT pg_catalog.sum(pg_catalog.hashtid(ctid)),
+		pg_catalog.sum(pg_catalog.hashtextextended(pg_catalog.encode(pg_catalog.record_send(ROW(ctid, %s)), 'hex'), 0)) %s;`, strings.Join(probe.Expressions, ", "), probe.rowsSQL)
 }
 
 // findHiddenDependency returns unnamedDependency if a B-tree certainly lacks a row's entry, as after a C function has read a parameter of its own.
@@ -92,9 +126,7 @@ func (probe indexProbe) findHiddenDependency(ctx context.Context) (string, error
 
 // varyParameters compares the entries under the owner's settings with those under each variant of parameters.
 func (probe indexProbe) varyParameters(ctx context.Context, parameters ...clientParameter) (found variation, err error) {
-	// Unlike the text of a value, its binary form depends on no setting.
-	digestsSQL := fmt.Sprintf(`SELECT pg_catalog.sum(pg_catalog.hashtid(ctid)),
-		pg_catalog.sum(pg_catalog.hashtextextended(pg_catalog.encode(pg_catalog.record_send(ROW(ctid, %s)), 'hex'), 0)) %s;`, strings.Join(probe.Expressions, ", "), probe.rowsSQL)
+	digestsSQL := probe.getDigestsSQL()
 	script := digestsSQL
 	for variant := range variantCount {
 		for _, parameter := range parameters {

@@ -10,6 +10,9 @@ func TestIndexesThatDependOnSettings(t *testing.T) {
 		CREATE FUNCTION get_minute(timestamptz) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN extract(minute FROM $1); END';
 		CREATE FUNCTION get_region() RETURNS text LANGUAGE sql STABLE RETURN current_setting('app.region', true);
 		CREATE FUNCTION get_label(text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.get_region() || $1; END';
+		CREATE EXTENSION pg_trgm; SELECT FROM show_limit();
+		CREATE FUNCTION is_similar(text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1 OPERATOR(public.%) ''run''; END';
+		CREATE FUNCTION get_trigrams(text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.show_trgm($1); END';
 		DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET TimeZone = UTC', current_database()); END $$;`
 	const dayIndexDDL = "CREATE INDEX ON items (org, get_day(created_at) DESC);"
 	const regionIndexDDL = "CREATE INDEX ON items (get_label(title));"
@@ -28,6 +31,11 @@ func TestIndexesThatDependOnSettings(t *testing.T) {
 		"fractional offset":                {"CREATE INDEX ON items (get_minute(created_at))", "Asia/Kolkata", []string{"depends on TimeZone"}},
 		"collation of the index":           {`CREATE INDEX ON items (org, coalesce(get_label(title), '') COLLATE "POSIX")`, "UTC", []string{"depends on app.region"}},
 		"independent inverted index":       {"CREATE INDEX ON items USING gin (get_words(title)); ALTER FUNCTION get_words SET default_text_search_config = english", "UTC", nil},
+		"extension in a hash index":        {"CREATE INDEX ON items USING hash (is_similar(title))", "UTC", []string{"depends on pg_trgm.similarity_threshold"}},
+		"extension in a predicate":         {"CREATE INDEX ON items (id) WHERE is_similar(title)", "UTC", []string{"depends on pg_trgm.similarity_threshold"}},
+		"extension in a B-tree":            {"CREATE INDEX ON items (is_similar(title))", "UTC", nil},
+		"extension with a setting":         {"CREATE INDEX ON items USING hash (is_similar(title)); ALTER FUNCTION is_similar SET pg_trgm.similarity_threshold = 0.3", "UTC", nil},
+		"independent extension function":   {"CREATE INDEX ON items USING gin (get_trigrams(title))", "UTC", nil},
 		"inverted index":                   {"CREATE INDEX ON items USING gin (get_words(title))", "UTC", []string{"depends on default_text_search_config"}},
 	} {
 		t.Run(name, func(t *testing.T) {
