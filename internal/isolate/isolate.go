@@ -176,7 +176,10 @@ func (d isolatedDatabase) copyRows(ctx context.Context, to domain.DSN) error {
 	if err := copyBuiltInRows(ctx, d.source, to); err != nil {
 		return err
 	}
-	return deleteRowsOfOtherCell(ctx, d.source, to)
+	if err := deleteRowsOfOtherCell(ctx, d.source, to); err != nil {
+		return err
+	}
+	return checkBuiltInReferences(ctx, d.source, d.templateRoleDSN, to)
 }
 
 // dropStagingDatabases is best effort: a leftover holds no tenant data, and the next successful call drops it.

@@ -15,8 +15,8 @@ import (
 // ErrUndeclaredRows means that a local table needs on_isolate in the tenancy file.
 var ErrUndeclaredRows = errors.New("local tables of the target have rows that the source lacks")
 
-// rowDigestSQL identifies the content of the row called cellshift_row.
-const rowDigestSQL = "sha256(convert_to(ROW(cellshift_row.*)::text, getdatabaseencoding()))::text"
+// rowTextSQL is the content of the row called cellshift_row.
+const rowTextSQL = "ROW(cellshift_row.*)::text"
 
 // storedRowsSQL lists a FROM item for the table $1, or for each of its partitions. The rows of a foreign one belong to another server.
 const storedRowsSQL = `SELECT format('ONLY %s AS cellshift_row', oid::regclass) FROM pg_class
@@ -45,7 +45,7 @@ WHERE contype = 'f' AND convalidated AND conparentid = 0`
 // deleteRowsOfOtherCell applies on_isolate. Nothing else tells a resident's pending job, which must not be duplicated, from a seed or a history with each cell's own times.
 func deleteRowsOfOtherCell(ctx context.Context, source Source, to domain.DSN) error {
 	return useCopySessions(ctx, source.DSN, to, func(reader, writer *pgx.Conn) error {
-		if _, err := writer.Exec(ctx, "CREATE TEMPORARY TABLE cellshift_source_row (digest text)"); err != nil {
+		if _, err := writer.Exec(ctx, createDigestTableSQL); err != nil {
 			return err
 		}
 		var undeclared []string
@@ -77,18 +77,17 @@ func deleteRowsOfOtherCell(ctx context.Context, source Source, to domain.DSN) er
 func deleteRowsAbsentFromSource(ctx context.Context, reader, writer *pgx.Conn, table *tenancy.Table) (rowCount int64, err error) {
 	sourceItems, sourceErr := queryTexts(ctx, reader, storedRowsSQL, table.Name.Quote())
 	copiedItems, copiedErr := queryTexts(ctx, writer, storedRowsSQL, table.Name.Quote())
-	_, err = writer.Exec(ctx, "TRUNCATE pg_temp.cellshift_source_row")
+	_, err = writer.Exec(ctx, "TRUNCATE "+digestTable)
 	if err := errors.Join(sourceErr, copiedErr, err); err != nil {
 		return 0, err
 	}
 	for _, item := range sourceItems {
-		digests := rowSelection{"pg_temp.cellshift_source_row", "digest", "(SELECT " + rowDigestSQL + " FROM " + item + ") AS digests(digest)"}
-		if err := digests.copyRows(ctx, reader, writer); err != nil {
+		if err := copyDigests(ctx, reader, writer, rowTextSQL, item); err != nil {
 			return 0, err
 		}
 	}
 	for _, item := range copiedItems {
-		tag, err := writer.Exec(ctx, "DELETE FROM "+item+" WHERE NOT EXISTS (SELECT FROM pg_temp.cellshift_source_row WHERE digest = "+rowDigestSQL+")")
+		tag, err := writer.Exec(ctx, "DELETE FROM "+item+" WHERE NOT "+getDigestLookupSQL(rowTextSQL))
 		if err != nil {
 			return 0, err
 		}

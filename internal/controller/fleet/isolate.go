@@ -30,7 +30,7 @@ func (f *Fleet) AddIsolatedCell(ctx context.Context, source, target string, key 
 		return "", err
 	}
 	dsn, err := isolate.CreateDatabase(ctx, origin, isolate.Access{AdminDSN: domain.DSN(record.GetDsn()), RoleDSN: GetSessionDSN(record)}, key)
-	if errors.Is(err, isolate.ErrUndeclaredRows) {
+	if errors.Is(err, isolate.ErrUndeclaredRows) || errors.Is(err, isolate.ErrDifferentBuiltInRow) {
 		return "", authority.NewError(authority.ErrInvalidState, "%w", err)
 	} else if err != nil {
 		return "", fmt.Errorf("create a database for tenant %q beside cell %s: %w", key, target, err)
