@@ -97,6 +97,9 @@ func (v StatusView) getReverseWaitingFor(tenant authority.Tenant, reported *cell
 	}
 }
 
+// maxUnreportedLag is several times the longest interval between rounds. A mover reports its reason only after a round.
+const maxUnreportedLag = 10 * time.Second
+
 func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1.Progress) string {
 	s, move, job := v.scheduler, tenant.GetMove(), tenant.GetJob()
 	isReady, lockWait := move.GetPhase() == cellshiftv1.Phase_PHASE_READY, s.fleet.DescribeLockWait(job.GetSource(), job.GetTarget())
@@ -123,6 +126,8 @@ func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1
 		return "`cellshift move cutover`"
 	case isReady && !tenant.IsCutoverAllowed(s.IsWindowOpen()):
 		return "a cutover window"
+	case isReady && reported.GetLagMs() > float64(maxUnreportedLag.Milliseconds()):
+		return "the target to catch up: a round or a check of the cutover is slow, as on an overloaded cell"
 	default:
 		return ""
 	}
