@@ -134,17 +134,15 @@ func (side Side) getKeyPredicate(columns []tenancy.Column, keys []changelog.Key)
 	case len(columns) == 1 && !hasNulls && !strings.HasSuffix(columns[0].GetBaseType(), "[]"):
 		return getMembershipSQL(columns[0], getColumnValues(1, keys)[0])
 	}
-	var matches, indexConditions []string
+	var matches, indexConditions, rowOperands, keyOperands []string
 	for index, values := range getColumnValues(len(columns), keys) {
 		column := columns[index]
-		value, keyValue := column.GetBaseValue(Alias), "cellshift_key."+column.Quote()
-		switch {
-		case !hasNulls || column.NotNull:
-			matches = append(matches, column.GetComparison(Alias, "=", keyValue))
-		case !column.HasNoEmptyText():
-			matches = append(matches, fmt.Sprintf("coalesce(%s, '') = %s", value, keyValue))
-		default: // Unlike IS NOT DISTINCT FROM, the equality of arrays can be hashed.
-			matches = append(matches, fmt.Sprintf("ARRAY[%s] = ARRAY[%s]", value, keyValue))
+		rowOperand, keyOperand := getNullSafeOperands(column)
+		rowOperands, keyOperands = append(rowOperands, rowOperand), append(keyOperands, keyOperand)
+		if !hasNulls || column.NotNull {
+			matches = append(matches, column.GetComparison(Alias, "=", "cellshift_key."+column.Quote()))
+		} else {
+			matches = append(matches, rowOperand+" = "+keyOperand)
 		}
 		// The planner prunes partitions, and so avoids their locks, only by constants.
 		if hasNulls {
@@ -153,8 +151,23 @@ func (side Side) getKeyPredicate(columns []tenancy.Column, keys []changelog.Key)
 			indexConditions = append(indexConditions, getPruningSQL(column, values))
 		}
 	}
-	exists := fmt.Sprintf("EXISTS (SELECT FROM (SELECT * FROM %s) cellshift_key WHERE %s)", GetKeyRelationSQL(columns, keys), strings.Join(matches, " AND "))
+	keysSQL := fmt.Sprintf("FROM (SELECT * FROM %s) cellshift_key", GetKeyRelationSQL(columns, keys))
+	exists := fmt.Sprintf("EXISTS (SELECT %s WHERE %s)", keysSQL, strings.Join(matches, " AND "))
+	if hasNulls && len(keys) > maxRescannedValues && len(keys) <= maxNullableKeys {
+		// The planner underestimates the rows, and would join each with each key. IS TRUE yields a hashed subplan, but only if the keys fit in work_mem.
+		exists = fmt.Sprintf("((%s) IN (SELECT %s %s)) IS TRUE", strings.Join(rowOperands, ", "), strings.Join(keyOperands, ", "), keysSQL)
+	}
 	return "(" + strings.Join(append(indexConditions, exists), " AND ") + ")"
+}
+
+// getNullSafeOperands returns expressions for the selected row and for cellshift_key that are never NULL, and are equal if the row has the key's value of column.
+func getNullSafeOperands(column tenancy.Column) (rowOperand, keyOperand string) {
+	value, keyValue := column.GetBaseValue(Alias), "cellshift_key."+column.Quote()
+	if !column.NotNull && !column.HasNoEmptyText() {
+		return fmt.Sprintf("coalesce(%s, '')", value), keyValue
+	}
+	// Unlike IS NOT DISTINCT FROM, the equality of arrays can be hashed.
+	return "ARRAY[" + value + "]", "ARRAY[" + keyValue + "]"
 }
 
 // maxRescannedValues bounds the array of a condition that can share an index scan with a join, which sorts it again for each key.

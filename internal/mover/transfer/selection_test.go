@@ -42,3 +42,28 @@ func TestManyKeysLockFewPartitionsAndNeedNoLargeArrayInAnIndexScan(t *testing.T)
 		require.Less(t, len(line), 500, "%.200s", line)
 	}
 }
+
+func TestManyNullableKeysAreHashedAndSelectOnlyTheirRows(t *testing.T) {
+	t.Parallel()
+	dsn := pgtest.NewDatabase(t).AdminDSN
+	pgtest.Exec(t, dsn, `CREATE TABLE org (id int PRIMARY KEY);
+		CREATE TABLE vote (org int NOT NULL, voter text NOT NULL, score int, label varchar(10) COLLATE "C");
+		INSERT INTO vote SELECT 1, 'voter' || i / 6, nullif(i % 3, 0), nullif(i % 2, 0) FROM generate_series(0, 5999) i, generate_series(1, 2)`)
+	conn := pgtest.Connect(t, dsn)
+	config, err := tenancy.Parse([]byte("root: {table: org, key: id}\ndefault_columns: [org]"))
+	require.NoError(t, err)
+	schema, err := tenancy.LoadSchema(t.Context(), conn, config)
+	require.NoError(t, err)
+	side := Side{Table: schema.GetTable(tenancy.TableName{Schema: "public", Name: "vote"}), Tenant: "1"}
+	require.Len(t, side.Key, 4)
+	const selection = "length(voter) = 8 AND (score IS NULL) = (label IS NULL)"
+	keys, err := collectKeys(t.Context(), conn, "SELECT DISTINCT "+side.GetKeySQL(side.Key)+" "+side.getFromSQL(selection+" AND voter < 'voter500'"))
+	require.NoError(t, err)
+	require.Len(t, keys, 1200)
+	var rowCount, selectedCount int
+	require.NoError(t, conn.QueryRow(t.Context(), "SELECT count(*), count(*) FILTER (WHERE "+selection+") "+side.getImportedKeysSQL(keys), pgx.QueryExecModeExec).Scan(&rowCount, &selectedCount))
+	require.Equal(t, []int{2400, 2400}, []int{rowCount, selectedCount})
+	var plan string
+	require.NoError(t, conn.QueryRow(t.Context(), "EXPLAIN (FORMAT JSON) DELETE "+side.getImportedKeysSQL(keys), pgx.QueryExecModeSimpleProtocol).Scan(&plan))
+	require.Contains(t, plan, "hashed SubPlan")
+}
