@@ -11,3 +11,10 @@
 **Tests,** in test/bugs: `replication/bulk-reparenting-stops-rounds-for-minutes`, `transfer-of-large-subtree-stops-rounds`.
 
 **Cost and remainder.** A larger index, which the upgrade builds.
+
+## Two more causes
+
+`transfer-of-large-subtree-stops-rounds` still took 52 of its 60 s on a loaded machine, and failed once. `auto_explain` and `track_functions` showed two causes.
+
+- **A convoy.** Each claim tested the lock of `reserve_all_keys` by taking it exclusively. Eight transfers collided there, and each then waited for a wake-up at every key: 35 s in `wait_for_lock` for 100,000 keys, and 0.2 s after the fix. No transaction gains that reservation during an import, so a mover's transaction now tests the lock once (`TestMoverWaitsForTheLockOfAllKeysOncePerTransaction`).
+- **A quadratic join.** For a multiset with a nullable key the planner expected 7 rows instead of 2,000, and compared each with each key: 45 statements of 0.3 s in sequence. From 257 to 2,000 keys the selection is now a hashed subplan (`TestManyNullableKeysAreHashedAndSelectOnlyTheirRows`). More keys might exceed `work_mem`, where such a subplan is quadratic too. A first try raised the estimate with `coalesce`; the nested loop stayed, because the cost of the ownership filter hides that of the join.

@@ -174,3 +174,17 @@ func formatClaimSQL(link *tenancy.ParentLink, key int) string {
 	return fmt.Sprintf("INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, %s) VALUES ('3', '%s', 'id', '%d', %s)",
 		fence.ClaimColumns, link.Parent.Name, key, fence.GetClaimValuesSQL(link, fmt.Sprint(key)))
 }
+
+// The test of that lock is exclusive, so concurrent transfers would queue for it at each key.
+func TestMoverWaitsForTheLockOfAllKeysOncePerTransaction(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", "")
+	f.beginNewImport()
+	mover, link := f.connectMover(), f.getFirstLink("project")
+	f.execute(mover, "BEGIN; SET LOCAL lock_timeout = '5s';"+formatClaimSQL(link, 1000))
+	f.execute(f.admin, "SELECT pg_advisory_lock(cellshift.get_all_keys_lock())")
+	f.execute(mover, formatClaimSQL(link, 1001)+"; COMMIT")
+	claim := f.startBlockedSQL(mover, formatClaimSQL(link, 1002))
+	f.execute(f.admin, "SELECT pg_advisory_unlock_all()")
+	require.NoError(t, <-claim)
+}

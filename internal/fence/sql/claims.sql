@@ -81,7 +81,13 @@ LANGUAGE plpgsql AS $$
 BEGIN
     FOUND := pg_advisory_xact_lock_shared(cellshift.get_claiming_lock()) IS NULL;
     FOUND := cellshift.close_zones(key_space, integer_key, has_unique_row) IS NULL;
-    FOUND := cellshift.wait_for_lock(cellshift.get_all_keys_lock()) IS NULL;
+    -- reserve_all_keys fails during an import, so a mover's transaction waits once. The test is exclusive, and concurrent transfers would queue for it at each key.
+    IF current_setting('cellshift.all_keys_transaction', true) IS DISTINCT FROM pg_current_xact_id()::text THEN
+        FOUND := cellshift.wait_for_lock(cellshift.get_all_keys_lock()) IS NULL;
+        IF current_setting('cellshift.mover', true) = 'on' THEN
+            FOUND := set_config('cellshift.all_keys_transaction', pg_current_xact_id()::text, true) IS NULL;
+        END IF;
+    END IF;
     FOUND := cellshift.wait_for_lock(key_digest) IS NULL;
     RETURN cellshift.get_digest_range(key_digest);
 END $$;
@@ -208,13 +214,17 @@ END $$;
 
 -- Under SET CONSTRAINTS ALL IMMEDIATE, exclude_claims would run at once, and its lock would stop every import until the transaction ends.
 CREATE OR REPLACE FUNCTION cellshift.defer_orphan_check() RETURNS trigger
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    SET CONSTRAINTS cellshift.check_orphan DEFERRED;
+    IF NOT cellshift.can_defer_triggers() THEN
+        SET CONSTRAINTS cellshift.check_orphan IMMEDIATE;
+    ELSIF NOT NEW.needs_parent THEN
+        SET CONSTRAINTS cellshift.check_orphan DEFERRED;
+    END IF;
     RETURN NEW;
 END $$;
 
-CREATE OR REPLACE TRIGGER defer_orphan_check BEFORE INSERT ON cellshift.pending_orphan FOR EACH ROW WHEN (NOT NEW.needs_parent) EXECUTE FUNCTION cellshift.defer_orphan_check();
+CREATE OR REPLACE TRIGGER defer_orphan_check BEFORE INSERT ON cellshift.pending_orphan FOR EACH ROW EXECUTE FUNCTION cellshift.defer_orphan_check();
 ALTER TABLE cellshift.pending_orphan ENABLE ALWAYS TRIGGER defer_orphan_check;
 
 -- Runs before a mover searches for the rows that name its new claims. Afterwards a query sees every

@@ -41,6 +41,16 @@ BEGIN
     END IF;
 END $$;
 
+-- An immediate check takes its lock earlier, so the controller waits for the rest of that transaction.
+CREATE OR REPLACE FUNCTION cellshift.queue_sign_up_check(tenant_key text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT cellshift.can_defer_triggers() THEN
+        SET CONSTRAINTS cellshift.check_sign_up IMMEDIATE;
+    END IF;
+    INSERT INTO cellshift.pending_sign_up VALUES (tenant_key);
+END $$;
+
 -- The WHEN clause of the root table's trigger function that schedules check_sign_up. Both results are NULL for another table.
 CREATE OR REPLACE FUNCTION cellshift.create_sign_up_guard(root oid, bound jsonb, salt text, OUT branch text, OUT function_name text)
 LANGUAGE plpgsql AS $$
@@ -53,7 +63,7 @@ BEGIN
             cellshift.render_template(bound, 'owner_columns', 'OLD'), cellshift.render_template(bound, 'owner_columns', 'NEW'),
             cellshift.render_template(bound, 'owner', 'NEW')),
         $sql$cellshift_key := cellshift.evaluate_template(cellshift.bind_definition(root), 'owner', NEW, NULL::text);$sql$)
-        || '    IF cellshift_key IS NOT NULL THEN INSERT INTO cellshift.pending_sign_up VALUES (cellshift_key); END IF;');
+        || '    IF cellshift_key IS NOT NULL THEN FOUND := cellshift.queue_sign_up_check(cellshift_key) IS NULL; END IF;');
     branch := cellshift.render_guard_call($sql$TG_OP OPERATOR(pg_catalog.<>) 'DELETE'$sql$, function_name, root);
 END $$;
 

@@ -87,5 +87,5 @@ EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR d
 WHEN cardinality_violation THEN
     RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
-    IF cellshift_key IS NOT NULL THEN INSERT INTO cellshift.pending_sign_up VALUES (cellshift_key); END IF;
+    IF cellshift_key IS NOT NULL THEN FOUND := cellshift.queue_sign_up_check(cellshift_key) IS NULL; END IF;
 END
