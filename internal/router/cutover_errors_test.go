@@ -31,3 +31,13 @@ func TestLateUseOfAnExhaustedSequenceIsRetried(t *testing.T) {
 	require.Equal(t, "8", f.queryText(autocommit, "SELECT nextval('counter')"))
 	f.requireCode(pgerrcode.SequenceGeneratorLimitExceeded, f.trySQL(autocommit, "SELECT nextval('counter')"))
 }
+
+func TestSerializationFailureOfTheFenceIsNotRetryableAfterACommit(t *testing.T) {
+	const raiseSQL = "DO $$ BEGIN RAISE serialization_failure USING SCHEMA = 'cellshift'; END $$"
+	f := newFixture(t)
+	conn := f.connectClient("app@1")
+	f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, incrementSQL+"; "+raiseSQL))
+	f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, f.trySQL(conn, incrementSQL+"; COMMIT; "+raiseSQL))
+	f.requireCode(pgerrcode.SerializationFailure, f.trySQL(conn, incrementSQL+"; COMMIT; DO 'BEGIN RAISE serialization_failure; END'"))
+	require.Equal(t, "2", f.queryText(conn, counterSQL))
+}

@@ -362,6 +362,10 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 	case current.script != nil && failure.Position > 0:
 		message = replacePosition(message, current.script.getOriginalPosition(int(failure.Position)))
 	}
+	if r.isRetryableAfterCommit(current, failure) {
+		failure = newPartialCommitError(failure)
+		message = wire.AppendError(nil, failure)
+	}
 	r.transaction.isBeginFailed = r.transaction.isBeginFailed || current.source == originBegin
 	r.transaction.isCommitFailed = current.getOrigin() == originCommitGuard && failure.Position == 0 // The server parses a whole script before it runs the guard.
 	r.recordFailure(failure)
