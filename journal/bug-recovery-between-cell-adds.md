@@ -17,6 +17,9 @@
 **Fixed where the owner had no tenant.** The fence named a cell only once that had owned a tenant. `cell add` and the monitors now write every cell's name to `cellshift.known_cell` on every cell, and the wait covers the names on any registered cell.
 Only `cell remove` deletes a name: a copy of the authority's list would lose the missing cells during the recovery itself. The cost is that such a recovery also waits for empty cells, and for a removed one if a cell was unreachable at that removal. `cell add` and `cell remove` wait up to 10 s for a hung cell.
 
-**Not fixed.** A snapshot from before the owner's `cell add`, or from an earlier release, equals a fleet without that cell. If no other registered cell knows it, the new authority sees the same as after a plain restart of a complete fleet, which it must route. Only the operator knows the difference.
+**Fixed where the owner is newer than the backup.** A snapshot from before the owner's `cell add`, or from an earlier release, equals a fleet without that cell. If no other registered cell knows it, the new authority sees the same as after a plain restart of a complete fleet, which it must route. Only the operator knows the difference.
+So the table's "not needed" was wrong: restarted cells now wait for `cell add --finish-recovery` in every case, and the recorded names only check that statement.
+Trusting the list of a cell that has not restarted was considered, and not built: that cell can have been unreachable when the owner was added.
+The cost is one flag in each recovery with a restarted cell. Two scripts required routes without it, one of them on the same files and commands as this bug up to its `cell add`; they now pass the flag.
 
-**Tests,** under test/bugs/operator: `tenant-create-during-recovery-takes-existing-key.sh`, `recovery-without-backup-opens-restored-cell.sh`, `recovery-without-backup-routes-restarted-cells.sh`, `recovery-without-backup-ends-without-lost-cell.sh`, `recovery-without-backup-opens-cell-that-names-no-owner.sh`, `recovery-without-backup-ignores-removed-cell.sh`, and the expected failure `recovery-without-backup-opens-cell-older-than-owner.sh`.
+**Tests,** under test/bugs/operator: `tenant-create-during-recovery-takes-existing-key.sh`, `recovery-without-backup-opens-restored-cell.sh`, `recovery-without-backup-routes-restarted-cells.sh`, `recovery-without-backup-ends-without-lost-cell.sh`, `recovery-without-backup-opens-cell-that-names-no-owner.sh`, `recovery-without-backup-ignores-removed-cell.sh`, and `recovery-without-backup-opens-cell-older-than-owner.sh`.

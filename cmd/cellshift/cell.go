@@ -65,6 +65,8 @@ command to replace the DSN of a registered cell, for example after a password ch
 	cmd.Flags().Var(sizeValue{&capacity}, "capacity", "disk space for the database and its WAL, such as 8TB, that a move into the cell must fit in; 0 removes it")
 	cmd.Flags().BoolVar(&request.AllowAllTablesPublication, "allow-all-tables-publication", false,
 		"confirm that the consumers of the database's publications FOR ALL TABLES ignore unknown tables")
+	cmd.Flags().BoolVar(&request.FinishRecovery, "finish-recovery", false,
+		"confirm that this is the last cell to add after a loss of the controllers' data, which routes the tenants of restarted cells")
 	addJumpsFlag(cmd, &isDryRun)
 	return cmd
 }

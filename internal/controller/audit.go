@@ -70,7 +70,7 @@ func (c *controller) auditCall(ctx context.Context, procedure string, request pr
 func formatRequest(request proto.Message) string {
 	switch typed := request.(type) {
 	case *cellshiftv1.AddCellRequest:
-		request = &cellshiftv1.AddCellRequest{Name: typed.GetName()}
+		request = &cellshiftv1.AddCellRequest{Name: typed.GetName(), FinishRecovery: typed.GetFinishRecovery()}
 	case *cellshiftv1.RestoreRequest, *cellshiftv1.ApplyTenancyRequest:
 		return "{}"
 	case *cellshiftv1.UpdateSettingsRequest:

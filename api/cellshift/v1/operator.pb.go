@@ -1411,6 +1411,8 @@ type AddCellRequest struct {
 	Dsn   string                 `protobuf:"bytes,2,opt,name=dsn,proto3" json:"dsn,omitempty"`
 	// Also adds a database whose publication FOR ALL TABLES may have a consumer, which then receives the tables of the schema cellshift.
 	AllowAllTablesPublication bool `protobuf:"varint,3,opt,name=allow_all_tables_publication,json=allowAllTablesPublication,proto3" json:"allow_all_tables_publication,omitempty"`
+	// States that no other cell remains to be added after a loss of the authority. Until then, the tenants of restarted cells get no routes.
+	FinishRecovery bool `protobuf:"varint,4,opt,name=finish_recovery,json=finishRecovery,proto3" json:"finish_recovery,omitempty"`
 	// Cell.capacity_bytes. Absent keeps the value of a registered cell.
 	CapacityBytes *int64 `protobuf:"varint,30,opt,name=capacity_bytes,json=capacityBytes,proto3,oneof" json:"capacity_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1464,6 +1466,13 @@ func (x *AddCellRequest) GetDsn() string {
 func (x *AddCellRequest) GetAllowAllTablesPublication() bool {
 	if x != nil {
 		return x.AllowAllTablesPublication
+	}
+	return false
+}
+
+func (x *AddCellRequest) GetFinishRecovery() bool {
+	if x != nil {
+		return x.FinishRecovery
 	}
 	return false
 }
@@ -4976,11 +4985,12 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\ais_home\x18\x01 \x01(\bR\x06isHome\x12&\n" +
 	"\x0flog_entry_count\x18\x02 \x01(\x03R\rlogEntryCount\x12\x1f\n" +
 	"\vlag_seconds\x18\x03 \x01(\x01R\n" +
-	"lagSeconds\"\xb6\x01\n" +
+	"lagSeconds\"\xdf\x01\n" +
 	"\x0eAddCellRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03dsn\x18\x02 \x01(\tR\x03dsn\x12?\n" +
-	"\x1callow_all_tables_publication\x18\x03 \x01(\bR\x19allowAllTablesPublication\x12*\n" +
+	"\x1callow_all_tables_publication\x18\x03 \x01(\bR\x19allowAllTablesPublication\x12'\n" +
+	"\x0ffinish_recovery\x18\x04 \x01(\bR\x0efinishRecovery\x12*\n" +
 	"\x0ecapacity_bytes\x18\x1e \x01(\x03H\x00R\rcapacityBytes\x88\x01\x01B\x11\n" +
 	"\x0f_capacity_bytes\"\x99\x01\n" +
 	"\x0fAddCellResponse\x12&\n" +

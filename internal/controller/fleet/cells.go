@@ -77,12 +77,12 @@ func (f *Fleet) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest
 		return f.recordCell(ctx, checked.session, checked.schema, checked.access, isIsolated)
 	}, func(checked checkedCell) error {
 		failpoint.Reach("controller/after-cell-record")
-		deferred, err := f.adoptDeferredCells(ctx, checked.session)
+		deferred, err := f.adoptDeferredCells(ctx, checked.session, request.GetFinishRecovery())
 		if err != nil {
 			return err
 		}
-		if len(deferred.missingOwners) > 0 && deferred.rows[name] != nil {
-			response.Problems = append(slices.Clone(checked.warnings), deferred.describeWait())
+		if !deferred.isFleetComplete && deferred.rows[name] != nil {
+			response.Problems = slices.Concat(checked.warnings, deferred.listWaitProblems())
 			return nil
 		}
 		if err := f.setUpCell(ctx, checked.session, GetSessionDSN(checked.access)); err != nil {
@@ -94,7 +94,7 @@ func (f *Fleet) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest
 		f.updateKnownCells(ctx, func(ctx context.Context, s session) error {
 			return fence.AddKnownCells(ctx, s.Conn, f.listReadyCellNames())
 		})
-		response.Problems = slices.Concat(checked.warnings, listSchemaWarnings(ctx, checked.session, checked.schema), f.waitForReplicas(ctx, []string{name}, false))
+		response.Problems = slices.Concat(checked.warnings, deferred.listWaitProblems(), listSchemaWarnings(ctx, checked.session, checked.schema), f.waitForReplicas(ctx, []string{name}, false))
 		return nil
 	})
 	if err != nil {

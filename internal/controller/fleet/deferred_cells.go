@@ -14,11 +14,14 @@ import (
 )
 
 // deferredCells are the cells of a lost authority that have restarted since its last confirmation, and so can have been restored.
-// They stay in the state ADDING, without routes, while a fence names a cell that is not registered: a tenant can have moved there.
+// They stay in the state ADDING, without routes, while a cell to which a tenant can have moved is not registered. No fence names
+// a cell that is newer than its backup, so the wait also needs the operator's statement that all cells are added.
 type deferredCells struct {
 	// rows holds the fence rows by cell.
 	rows          map[string][]fence.Status
 	missingOwners []domain.CellName
+	// isFleetComplete is true if the operator has stated it, and there is no missing owner.
+	isFleetComplete bool
 }
 
 // readDeferredRows returns the fence rows of the cell of s if it is a deferred cell, and otherwise nil.
@@ -98,10 +101,11 @@ func (f *Fleet) readDeferredCells(ctx context.Context, added session) (deferredC
 	return deferred, nil
 }
 
-// adoptDeferredCells routes each tenant of the deferred cells to the one with the highest epoch, unless an owner is missing.
-func (f *Fleet) adoptDeferredCells(ctx context.Context, added session) (deferredCells, error) {
+// adoptDeferredCells routes each tenant of the deferred cells to the one with the highest epoch, if the fleet is complete.
+func (f *Fleet) adoptDeferredCells(ctx context.Context, added session, isLastCell bool) (deferredCells, error) {
 	deferred, err := f.readDeferredCells(ctx, added)
-	if err != nil || len(deferred.missingOwners) > 0 || len(deferred.rows) == 0 {
+	deferred.isFleetComplete = isLastCell && len(deferred.missingOwners) == 0
+	if err != nil || !deferred.isFleetComplete || len(deferred.rows) == 0 {
 		return deferred, err
 	}
 	rowsByCell := maps.Clone(deferred.rows)
@@ -129,10 +133,10 @@ func (f *Fleet) adoptDeferredCells(ctx context.Context, added session) (deferred
 	return deferred, f.store.Synchronize(ctx)
 }
 
-// setUpDeferredCells finishes `cell add` for the deferred cells other than addedName, unless an owner is missing.
+// setUpDeferredCells finishes `cell add` for the deferred cells other than addedName, if the fleet is complete.
 func (f *Fleet) setUpDeferredCells(ctx context.Context, deferred deferredCells, addedName string) error {
 	for _, name := range slices.Sorted(maps.Keys(deferred.rows)) {
-		if name == addedName || len(deferred.missingOwners) > 0 {
+		if name == addedName || !deferred.isFleetComplete {
 			continue
 		}
 		record := f.store.Cells.Get(name)
@@ -143,12 +147,20 @@ func (f *Fleet) setUpDeferredCells(ctx context.Context, deferred deferredCells, 
 	return nil
 }
 
-func (deferred deferredCells) describeWait() *cellshiftv1.Problem {
-	return &cellshiftv1.Problem{
-		Check: "recovery",
-		Description: fmt.Sprintf("the tenants of cells %q have no routes yet: those servers have restarted, and can have missed a move to cells %q",
-			slices.Sorted(maps.Keys(deferred.rows)), deferred.missingOwners),
-		Remedy: "run `cellshift cell add` for the missing cells; if they are gone for good, " +
-			"run DELETE FROM cellshift.confirmed_server on each waiting cell as an administrator, and repeat its `cellshift cell add`",
+// listWaitProblems returns a warning if deferred cells remain.
+func (deferred deferredCells) listWaitProblems() []*cellshiftv1.Problem {
+	if deferred.isFleetComplete || len(deferred.rows) == 0 {
+		return nil
 	}
+	targets, remedy := "a cell that is not added yet", "run `cellshift cell add` for every other cell, with --finish-recovery for the last; if there is none, repeat this command with that flag"
+	if len(deferred.missingOwners) > 0 {
+		targets = fmt.Sprintf("cells %q", deferred.missingOwners)
+		remedy = "run `cellshift cell add` for the missing cells, with --finish-recovery for the last; if they are gone for good, " +
+			"run DELETE FROM cellshift.confirmed_server on each waiting cell as an administrator, and repeat its `cellshift cell add`"
+	}
+	return []*cellshiftv1.Problem{{
+		Check: "recovery", Remedy: remedy,
+		Description: fmt.Sprintf("the tenants of cells %q have no routes yet: those servers have restarted, and can have missed a move to %s",
+			slices.Sorted(maps.Keys(deferred.rows)), targets),
+	}}
 }

@@ -33,4 +33,7 @@ fi
 cellshift cell add cell-2 --dsn "$CELL_2_DSN" || exit
 wait_until 10 has_result "$(get_router_dsn 1)" "SELECT n FROM proj WHERE id = 1" $expected_value
 expect_equal "value after the recovery" $expected_value "$(run_on_router "SELECT n FROM proj WHERE id = 1" 2>&1)"
+cellshift cell add cell-2 --dsn "$CELL_2_DSN" --finish-recovery || exit
+wait_until 30 has_result "$(get_router_dsn 2)" "UPDATE proj SET n = 1 WHERE id = 3 RETURNING n" 1 || record_failure "write of tenant 2, which has stayed on cell-1"
+expect_equal "state of tenant 1 on cell-1" sealed "$(run_sql "$CELL_1_DSN" "SELECT state FROM cellshift.ownership WHERE tenant = '1'")"
 finish_case

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The authority is lost, and both cells restart. cell-1 is the home of a global table.
-# Expected: the first `cell add` waits for the second, after which all tenants are served and the global table is replicated.
+# Expected: the first `cell add` waits for the second despite --finish-recovery, after which all tenants are served and the global table is replicated.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../documented/helpers.bash"
 start_cluster
@@ -17,8 +17,8 @@ stop_node cell-2 INT
 rm -rf "${cluster_directory:?}/controller-1"
 restart_processes
 cellshift tenancy apply "$work_directory/tenancy.yaml" >/dev/null || exit
-expect_match "warning of the first cell add" 'missed a move to cells .*cell-2' "$(cellshift cell add cell-1 --dsn "$CELL_1_DSN" 2>&1 | tr -s '\n ' ' ')"
-cellshift cell add cell-2 --dsn "$CELL_2_DSN" || exit
+expect_match "warning of the first cell add" 'missed a move to cells .*cell-2' "$(cellshift cell add cell-1 --dsn "$CELL_1_DSN" --finish-recovery 2>&1 | tr -s '\n ' ' ')"
+cellshift cell add cell-2 --dsn "$CELL_2_DSN" --finish-recovery || exit
 wait_until 30 run_on_router "INSERT INTO account VALUES (1) ON CONFLICT DO NOTHING" || record_failure "write of tenant 1"
 wait_until 60 has_result "$(get_router_dsn 3)" "SELECT id FROM account" 1 || record_failure "global row for tenant 3"
 finish_case
