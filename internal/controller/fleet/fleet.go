@@ -45,7 +45,7 @@ type Fleet struct {
 	installations catalog.Caches[string, installation]
 	// standingSessions maps the name of a cell to its standingSession.
 	standingSessions sync.Map
-	// ownerTimeouts maps the name of a cell to the time.Time at which it has last failed to answer rebuildAssignments.
+	// ownerTimeouts maps the name of a cell to the time.Time at which it has last failed to answer useOwner.
 	ownerTimeouts sync.Map
 	globalHome    atomic.Pointer[parsedHome]
 	// hasTriggerWrites is true if a monitor has seen unresolved writes since runTriggerWriteLoop last compared them.

@@ -2,24 +2,39 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/cellshift/cellshift/internal/assignment"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// assignmentRebuildTimeout bounds the search for one tenant's shared rows, for which all tenants of a restored cell wait.
-const assignmentRebuildTimeout = reconcileTimeout / 2
-
-// ownerRetryDelay keeps a hung owner from delaying a restored cell once for each departed tenant.
-const ownerRetryDelay = 30 * time.Second
+const (
+	// assignmentRebuildTimeout bounds the search for one tenant's shared rows, for which all tenants of a restored cell wait.
+	assignmentRebuildTimeout = maintenanceTimeout
+	// ownerQueryTimeout bounds the comparison of those rows with the owner's.
+	ownerQueryTimeout = 5 * time.Second
+	// ownerRetryDelay keeps a hung owner from delaying a restored cell once for each departed tenant.
+	ownerRetryDelay = 30 * time.Second
+)
 
 // sealDepartedTenant seals an owning row whose tenant has left, together with the shared rows whose assignments a restore has removed.
 func (f *Fleet) sealDepartedTenant(ctx context.Context, s session, row fence.Status, ownerEpoch domain.Epoch, owner domain.CellName) error {
-	if err := f.rebuildAssignments(ctx, s, row, owner); err != nil {
+	schema, err := f.findRebuildSchema(ctx, s, row, owner)
+	if schema != nil {
+		// A search that the caller's deadline ends would be repeated forever.
+		var cancel context.CancelFunc
+		ctx, cancel = replaceDeadline(ctx, assignmentRebuildTimeout+reconcileTimeout)
+		defer cancel()
+		err = f.rebuildAssignments(ctx, s, assignment.Assigner{Schema: schema, Tenant: row.Tenant}, owner)
+	}
+	if err != nil {
 		if s.IsClosed() {
 			return err
 		}
@@ -28,38 +43,74 @@ func (f *Fleet) sealDepartedTenant(ctx context.Context, s session, row fence.Sta
 	return fence.ForceSeal(ctx, s.Conn, row.Tenant, ownerEpoch, owner)
 }
 
-func (f *Fleet) rebuildAssignments(ctx context.Context, s session, row fence.Status, owner domain.CellName) error {
+// replaceDeadline returns a context that ends after timeout, or when parent is cancelled before its own deadline.
+func replaceDeadline(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(parent), timeout)
+	context.AfterFunc(parent, func() {
+		if errors.Is(parent.Err(), context.Canceled) {
+			cancel()
+		}
+	})
+	return ctx, cancel
+}
+
+// findRebuildSchema returns the cell's schema if a restore can have removed the assignments of row's tenant, and otherwise nil.
+func (f *Fleet) findRebuildSchema(ctx context.Context, s session, row fence.Status, owner domain.CellName) (*tenancy.Schema, error) {
 	if row.State != fence.StateActive || owner == "" {
-		return nil // The move's preflight has assigned the rows of an exporting tenant, and without an owner no other cell writes them.
+		return nil, nil // The move's preflight has assigned the rows of an exporting tenant, and without an owner no other cell writes them.
 	}
 	// An unconfirmed server that shows a departed tenant accepts no application's write.
 	isUnconfirmed, err := fence.HasOutdatedConfirmation(ctx, s.Conn)
 	if err != nil || !isUnconfirmed {
-		return err
+		return nil, err
 	}
 	// An installation could wait for the locks of writers that wait for the confirmation.
 	schema := f.getInstallation(s.name).schema
 	if schema == nil {
 		if schema, err = loadFileSchema(ctx, s, f.store.Tenancy.Get().GetContent()); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if len(assignment.ListTables(schema)) == 0 {
-		return nil
+		return nil, nil
 	}
+	return schema, nil
+}
+
+func (f *Fleet) rebuildAssignments(ctx context.Context, s session, assigner assignment.Assigner, owner domain.CellName) error {
+	outcome, err := assignment.Rebuild{
+		Assigner: assigner, Deadline: time.Now().Add(assignmentRebuildTimeout), OwnerTimeout: ownerQueryTimeout,
+		UseOwner: func(ctx context.Context, work func(context.Context, *pgx.Conn) error) error {
+			return f.useOwner(ctx, owner, work)
+		},
+	}.FenceRows(ctx, s.Conn)
+	if err != nil {
+		return err
+	}
+	if outcome.OwnerError != nil {
+		slog.Warn("the shared rows that a departed tenant has referenced only after the backup stay writable on a restored cell",
+			"cell", s.name, "tenant", assigner.Tenant, "error", outcome.OwnerError)
+	}
+	if outcome.DepartedRowCount > 0 {
+		slog.Warn("shared rows of a departed tenant are read-only on a restored cell until they are deleted from cellshift.departed_row",
+			"cell", s.name, "tenant", assigner.Tenant, "rows", outcome.DepartedRowCount)
+	}
+	return nil
+}
+
+// useOwner runs work on cell owner for at most ownerQueryTimeout.
+func (f *Fleet) useOwner(ctx context.Context, owner domain.CellName, work func(context.Context, *pgx.Conn) error) error {
 	if timeoutTime, found := f.ownerTimeouts.Load(owner); found && time.Since(timeoutTime.(time.Time)) < ownerRetryDelay {
 		return fmt.Errorf("cell %s has not answered for an earlier tenant", owner)
 	}
-	// The end of ctx would close s, so a hung owner gets an earlier deadline.
-	deadline := time.Now().Add(assignmentRebuildTimeout)
-	connectContext, cancel := context.WithDeadline(ctx, deadline)
+	ctx, cancel := context.WithTimeout(ctx, ownerQueryTimeout)
 	defer cancel()
-	isConnected := false
-	err = f.useCell(connectContext, string(owner), func(ownerSession session) error {
+	startTime, isConnected := time.Now(), false
+	err := f.useCell(ctx, string(owner), func(ownerSession session) error {
 		isConnected = true
-		return assignment.Assigner{Schema: schema, Tenant: row.Tenant}.RebuildAssignments(ctx, s.Conn, ownerSession.Conn, deadline)
+		return work(ctx, ownerSession.Conn)
 	})
-	if !isConnected && time.Until(deadline) < assignmentRebuildTimeout/2 { // A refused connection fails sooner, and delays nobody.
+	if !isConnected && time.Since(startTime) > ownerQueryTimeout/2 { // A refused connection fails sooner, and delays nobody.
 		f.ownerTimeouts.Store(owner, time.Now())
 	}
 	return err

@@ -142,6 +142,7 @@ BEGIN
         -- Nothing was logged since an earlier export ended, so its ledger and its scan cannot continue.
         DELETE FROM cellshift.source_ledger WHERE tenant = tenant_key;
         DELETE FROM cellshift.assignment_scan WHERE tenant = tenant_key;
+        DELETE FROM cellshift.departed_row WHERE tenant = tenant_key; -- A promotion of the old copy leaves them.
         PERFORM cellshift.lock_filter();
         DELETE FROM cellshift.earlier_transaction WHERE tenant = tenant_key;
         UPDATE cellshift.ownership SET state = 'exporting', timeline = cellshift.get_timeline() WHERE tenant = tenant_key;
@@ -346,6 +347,8 @@ BEGIN
     WHERE tenant = tenant_key;
     UPDATE cellshift.lease SET activated_attempt = attempt, drained_attempt = NULL, begun_attempt = NULL, has_retained_rows = false WHERE tenant = tenant_key;
     DELETE FROM cellshift.cascaded_change WHERE tenant = tenant_key;
+    DELETE FROM cellshift.departed_row AS departed WHERE tenant = tenant_key OR EXISTS (SELECT FROM cellshift.row_assignment
+        WHERE relation = cellshift.quote_table(departed.relation) COLLATE "C" AND key = departed.key AND tenant || '' = tenant_key OFFSET 0);
     IF is_exporting THEN
         PERFORM cellshift.count_move(tenant_key);
     END IF;
