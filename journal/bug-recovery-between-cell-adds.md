@@ -20,6 +20,6 @@ Only `cell remove` deletes a name: a copy of the authority's list would lose the
 **Fixed where the owner is newer than the backup.** A snapshot from before the owner's `cell add`, or from an earlier release, equals a fleet without that cell. If no other registered cell knows it, the new authority sees the same as after a plain restart of a complete fleet, which it must route. Only the operator knows the difference.
 So the table's "not needed" was wrong: restarted cells now wait for `cell add --finish-recovery` in every case, and the recorded names only check that statement.
 Trusting the list of a cell that has not restarted was considered, and not built: that cell can have been unreachable when the owner was added.
-The cost is one flag in each recovery with a restarted cell. Two scripts required routes without it, one of them on the same files and commands as this bug up to its `cell add`; they now pass the flag.
+The cost is one flag in each recovery with a restarted cell. Three scripts required routes without it, one of them on the same files and commands as this bug up to its `cell add`; they now pass the flag.
 
 **Tests,** under test/bugs/operator: `tenant-create-during-recovery-takes-existing-key.sh`, `recovery-without-backup-opens-restored-cell.sh`, `recovery-without-backup-routes-restarted-cells.sh`, `recovery-without-backup-ends-without-lost-cell.sh`, `recovery-without-backup-opens-cell-that-names-no-owner.sh`, `recovery-without-backup-ignores-removed-cell.sh`, and `recovery-without-backup-opens-cell-older-than-owner.sh`.

@@ -16,7 +16,12 @@ The search now keeps only the keys that the owner has (`restored-source-deletes-
 - A hung owner delayed the cell by 5 s for each departed tenant. One timeout now skips that owner for 30 s (`restored-source-waits-for-hung-owner.sh`).
 - A row that the owner had deleted counted as never moved, so a revert brought it back. The owner's assignment now proves the move (`revert-to-restored-source-revives-deleted-shared-row.sh`). By reading, that proof ends when the owner releases the assignments; one run with `--no-reverse` did not show it.
 
-**Not fixed.** If the search takes longer, fails on an older schema, an unreachable owner or remapped IDs, or finds a tie to a neighbour's row or to one that the owner lacks, the tenant is sealed without any shared row, and the controller logs that. An unlimited search would stop the whole cell for a large tenant, and the fence has no state for a row that is refused but never purged.
-The search also omits unreferenced rows that the tenant has created, a tenant that is exporting or unregistered in the backup, and a restore with memory.
+**The fallback was to fence nothing.** A slow search, an unreachable owner, remapped IDs, or a tie to a neighbour's row left every shared row writable, because the fence had no state for a row that is refused but never purged.
+`cellshift.departed_row` is that state. Only the triggers' lookup and the contention check read it, so a purge cannot see those rows. The local search now always commits: its rows go to that table unless the owner has answered and nothing is contended.
+The table also gets the rows that the owner assigns to the tenant, and that the backup does not reference. A flag in `row_assignment` was rejected by reading: each of its readers in the mover would have needed a filter.
 
-**Tests,** under test/bugs/operator: `restored-source-accepts-write-of-moved-shared-row.sh`, and the expected failure `restored-source-keeps-contended-shared-row-writable.sh`.
+**Its cost.** The search may take 5 minutes instead of 5 s, during which the cell serves nobody. Without the owner's answer, a row that never moved is read-only too, until an administrator releases it. Each lookup of a shared row during a move has one more query, on a table that is usually empty.
+
+**Not fixed,** and not attempted. The search fails on an older schema, and omits a tenant that is exporting or unregistered in the backup, and a restore with memory. A row that the backup does not tie to the tenant is found only while the owner answers and still has its assignments. A change of a table's key does not convert the entries.
+
+**Tests,** under test/bugs/operator: `restored-source-accepts-write-of-moved-shared-row.sh`, `restored-source-keeps-contended-shared-row-writable.sh`, `restored-source-fences-shared-rows-without-assignment.sh` and `restored-source-fences-shared-row-without-owner.sh`.

@@ -12,6 +12,7 @@
 #define CONFIRM_IN_SESSION 6    /* the confirmation is written in the session that has read the rows */
 #define CHECK_BEGUN_ATTEMPT 7   /* a router does not use a source without a record of an attempt that the target has begun */
 #define READ_ATTEMPT_FIRST 8    /* it reads the target's attempt before its epoch */
+#define SUSPEND_EXPORT 9        /* or it makes that source refuse the tenant, until the unseal or a controller's abort */
 #ifndef REMOVED
 #define REMOVED NO_GUARD
 #endif
@@ -22,17 +23,19 @@ mtype = { NO_ATTEMPT, UNDECIDED, ABORTED, COMMITTED, COMPLETED };
 mtype attempt = NO_ATTEMPT;
 bool is_sealed;
 bool is_unsealed;       /* the source's row records the attempt's unseal */
+bool is_suspended;      /* the source's row has a negated timeline */
 bool has_sealed, is_void, is_target_active;
 byte incarnation, confirmed_incarnation, routed_incarnation;
 
 proctype run_attempt() {
     do
     :: d_step { attempt == NO_ATTEMPT -> attempt = UNDECIDED }
-    :: d_step { attempt != NO_ATTEMPT && !has_sealed && !is_unsealed -> is_sealed = true; has_sealed = true }
+    :: d_step { attempt != NO_ATTEMPT && !has_sealed && !is_unsealed && !is_suspended -> is_sealed = true; has_sealed = true }
     :: d_step { attempt == UNDECIDED && has_sealed -> attempt = COMMITTED }
     :: d_step { attempt == UNDECIDED -> attempt = ABORTED }
+    :: d_step { attempt == ABORTED -> is_suspended = false }
     :: d_step { attempt != NO_ATTEMPT && !is_target_active -> is_void = true }
-    :: d_step { attempt == ABORTED || is_void -> is_sealed = false; is_unsealed = true }
+    :: d_step { attempt == ABORTED || is_void -> is_sealed = false; is_unsealed = true; is_suspended = false }
     :: d_step { attempt == COMMITTED && !is_void -> is_target_active = true }
     :: d_step { is_target_active -> attempt = COMPLETED }
     :: d_step { attempt == COMPLETED -> is_sealed = true }
@@ -41,7 +44,7 @@ proctype run_attempt() {
 
 proctype restore_source() {
     do
-    :: d_step { incarnation < MAX_RESTORES -> incarnation++; is_sealed = false; is_unsealed = false }
+    :: d_step { incarnation < MAX_RESTORES -> incarnation++; is_sealed = false; is_unsealed = false; is_suspended = false }
     od
 }
 
@@ -83,13 +86,16 @@ proctype check_server_in_router() {
         :: d_step {
             session == incarnation && (is_sealed || !saw_later_epoch && GUARD(CHECK_BEGUN_ATTEMPT, !saw_attempt || is_unsealed)) ->
             routed_incarnation = incarnation }
+        :: d_step {
+            session == incarnation && saw_attempt && !is_sealed && !is_unsealed ->
+            is_suspended = REMOVED != SUSPEND_EXPORT; routed_incarnation = incarnation }
         :: skip
         fi
     od
 }
 
 proctype check_invariants() {
-    assert(!is_target_active || is_sealed || !GUARD(REQUIRE_CONFIRMATION, confirmed_incarnation == incarnation || routed_incarnation == incarnation))
+    assert(!is_target_active || is_sealed || is_suspended || !GUARD(REQUIRE_CONFIRMATION, confirmed_incarnation == incarnation || routed_incarnation == incarnation))
 }
 
 init {

@@ -58,6 +58,31 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
         WHERE known.attempt > greatest(aborted_attempt, activated_attempt, -1) AND coalesce(cellshift.get_state(known.tenant), 'active') IN ('active', 'exporting'))
 $$;
 
+-- Gives the state unconfirmed to each exporting tenant of tenant_keys whose attempt has no record of its end, so that a router can serve the others.
+-- The timeline is negated: as after a failover, a controller confirms it again, and so does the unseal of that attempt.
+-- The commit waits for no standby: a server that loses it is checked again.
+CREATE OR REPLACE FUNCTION cellshift.suspend_exports(tenant_keys text[], attempts bigint[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' AS $$
+DECLARE
+    known record;
+BEGIN
+    IF cellshift.is_server_confirmed() OR cellshift.uses_transaction_snapshot() OR NOT cellshift.may_break_tie('-infinity') THEN
+        RETURN;
+    END IF;
+    FOR known IN
+        SELECT ownership.tenant, begun.attempt FROM unnest(tenant_keys, attempts) AS begun(tenant, attempt)
+        JOIN cellshift.ownership ON ownership.tenant = begun.tenant COLLATE "C" WHERE state = 'exporting' ORDER BY 1
+    LOOP
+        PERFORM set_config('synchronous_commit', 'local', true), pg_advisory_xact_lock(cellshift.get_lease_lock(known.tenant));
+        UPDATE cellshift.lease SET suspended_attempt = known.attempt FROM cellshift.ownership
+        WHERE lease.tenant = known.tenant AND ownership.tenant = lease.tenant AND state = 'exporting' AND abs(timeline) = cellshift.get_timeline()
+            AND known.attempt > greatest(aborted_attempt, activated_attempt, CASE WHEN timeline < 0 THEN suspended_attempt END, -1);
+        IF FOUND THEN
+            UPDATE cellshift.ownership SET timeline = -timeline WHERE tenant = known.tenant AND timeline > 0;
+        END IF;
+    END LOOP;
+END $$;
+
 -- True once a standby streams, and has replayed all that it knew of at the call. A cutover waits until each listed standby has received its seal.
 CREATE OR REPLACE FUNCTION cellshift.wait_for_received_wal(deadline timestamptz) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

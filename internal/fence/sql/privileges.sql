@@ -49,7 +49,8 @@ END $$;
 -- The routers' guard runs as the application's role.
 GRANT EXECUTE ON FUNCTION cellshift.admit_tenant, cellshift.admit_locking_read, cellshift.admit_copy, cellshift.check_commit, cellshift.is_admission_current,
     cellshift.require_admission, cellshift.has_assignments, cellshift.find_later_epochs, cellshift.has_temporary_objects TO PUBLIC;
-GRANT EXECUTE ON FUNCTION cellshift.is_server_confirmed, cellshift.has_outdated_tenant, cellshift.find_begun_attempts, cellshift.can_lack_seal TO PUBLIC;
+GRANT EXECUTE ON FUNCTION cellshift.is_server_confirmed, cellshift.has_outdated_tenant, cellshift.find_begun_attempts, cellshift.can_lack_seal,
+    cellshift.suspend_exports TO PUBLIC;
 GRANT SELECT ON cellshift.admitted_export TO PUBLIC;
 GRANT USAGE ON DOMAIN cellshift.checked_generation, cellshift.session_tenant, cellshift.local_max_wait TO PUBLIC;
 GRANT EXECUTE ON FUNCTION cellshift.get_cell_identity, cellshift.find_overdue_seal, cellshift.void_overdue_attempt, cellshift.get_void_token,

@@ -286,7 +286,10 @@ BEGIN
     END IF;
     status := cellshift.lock_lease(tenant_key);
     UPDATE cellshift.lease SET aborted_attempt = greatest(aborted_attempt, attempt) WHERE tenant = tenant_key;
-    IF status.state = 'sealed' AND status.epoch = route_epoch AND status.sealed_attempt <= attempt THEN
+    IF status.state = 'exporting' AND status.timeline = -cellshift.get_timeline() THEN
+        UPDATE cellshift.ownership SET timeline = -timeline FROM cellshift.lease
+        WHERE ownership.tenant = tenant_key AND lease.tenant = tenant_key AND suspended_attempt <= attempt;
+    ELSIF status.state = 'sealed' AND status.epoch = route_epoch AND status.sealed_attempt <= attempt THEN
         PERFORM cellshift.restore_sequences(tenant_key, status.sealed_attempt);
         UPDATE cellshift.ownership SET state = 'exporting', owner = (SELECT cell_name FROM cellshift.installation), has_departed = false
         WHERE tenant = tenant_key;

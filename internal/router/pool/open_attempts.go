@@ -19,6 +19,8 @@ import (
 type openAttempts struct {
 	tenants []*routes.Tenant
 	keysSQL string
+	// isAnnounced is true if the controllers have named the attempts, and so will end them.
+	isAnnounced bool
 
 	mutex  sync.Mutex
 	latest map[domain.TenantKey]domain.Attempt
@@ -34,6 +36,7 @@ func newOpenAttempts(candidates []*routes.Tenant) *openAttempts {
 // newAnnouncedAttempts has an attempt for each of tenants. A route lacks its number, so it counts as later than every record of a cell.
 func newAnnouncedAttempts(tenants []*routes.Tenant) *openAttempts {
 	attempts := newOpenAttempts(tenants)
+	attempts.isAnnounced = true
 	for _, tenant := range attempts.tenants {
 		attempts.latest[tenant.Key] = math.MaxInt64
 	}
@@ -57,6 +60,7 @@ func (a *openAttempts) readTarget(backend *Backend) error {
 }
 
 // checkSeals fails if the server of backend accepts the writes of a tenant whose attempt it has neither sealed nor ended.
+// Without the controllers, it first makes the server refuse those of them that are exporting.
 func (a *openAttempts) checkSeals(backend *Backend) error {
 	if len(a.latest) == 0 {
 		return nil
@@ -65,7 +69,13 @@ func (a *openAttempts) checkSeals(backend *Backend) error {
 	for key, attempt := range a.latest {
 		keys, numbers = append(keys, string(key)), append(numbers, strconv.FormatInt(int64(attempt), 10))
 	}
-	rows, err := queryOptionalFunction(backend, fmt.Sprintf("SELECT 1 WHERE cellshift.can_lack_seal(%s, '{%s}')", EncodeTextArray(keys), strings.Join(numbers, ",")))
+	argumentsSQL := fmt.Sprintf("(%s, '{%s}')", EncodeTextArray(keys), strings.Join(numbers, ","))
+	if !a.isAnnounced {
+		if _, err := queryOptionalFunction(backend, writeTransactionSQL+"SELECT cellshift.suspend_exports"+argumentsSQL); err != nil {
+			return fmt.Errorf("%w, and cellshift.suspend_exports has failed: %w", errUnconfirmedServer, err)
+		}
+	}
+	rows, err := queryOptionalFunction(backend, "SELECT 1 WHERE cellshift.can_lack_seal"+argumentsSQL)
 	if len(rows) > 0 {
 		return fmt.Errorf("%w, and it may have lost the seal of an unfinished cutover", errUnconfirmedServer)
 	}

@@ -17,6 +17,7 @@ kill_process controller-1
 [ -n "${CONTROL:-}" ] || cellshift local promote cell-1 --dir "$cluster_directory" >/dev/null || exit
 erase_authority
 register_cells
+cellshift cell add cell-2 --dsn "$CELL_2_DSN" --finish-recovery >/dev/null || exit
 sleep 12 # The controllers check the shares every 10 s.
 for dsn in "$CELL_1_DSN" "$CELL_2_DSN"; do run_sql "$dsn" "SELECT holder, first_value, last_value FROM cellshift.sequence_share"; done
 wait_until 30 insert_tickets 1 && wait_until 30 insert_tickets 3 || exit

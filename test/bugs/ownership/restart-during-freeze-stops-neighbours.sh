@@ -29,4 +29,9 @@ fi
 sleep 3 # The router then no longer counts its routes as current.
 restart_source
 expect_equal "write of tenant 2" 1 "$(run_sql "$(get_router_dsn 2)" "UPDATE proj SET n = 1 WHERE id = 3 RETURNING n" 2>&1)"
+if ! is_control; then
+  expect_match "neighbour's write of tenant 1, whose seal a restore could have removed" '^ERROR' "$(try_sql "$(get_router_dsn 2)" "UPDATE proj SET n = 1 WHERE id = 1")"
+  restart_processes
+  wait_until 60 has_result "$(get_router_dsn 1)" "UPDATE proj SET n = 2 WHERE id = 1 RETURNING n" 2 || record_failure "write of tenant 1 after the controller's return"
+fi
 finish_case
