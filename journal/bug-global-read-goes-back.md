@@ -17,12 +17,16 @@
 - Cost: one round trip after each procedure on a cell with global tables. If that owner is not current within 5 s, the session ends with 08007, also if the procedure has read no global row.
 - Test: `documented/global-row-read-in-procedure-goes-back`.
 
+## A first statement that waits for a lock
+
+A request's first statement is not checked if it calls no function, because that would fail every long export that joins a global table. Its snapshot is too new if the server stalls between the guard and it for the rest of the cutover, as behind a migration's lock.
+
+- Fix: the procedure's wait, for each request whose tenant has a higher epoch on another cell at its end than its guard was given. The route tells that, so other requests pay no round trip.
+- Cost: on a cell with global tables, a request that outlasts a whole cutover ends one synchronization later. If the new owner is not current within 5 s, as without a mover, its session ends with 08007, also after a long export that has read no global row.
+- Test: `documented/global-row-read-after-lock-wait-goes-back`.
+
 ## Still open
 
 - A procedure's notices, and results that a client gets before its `Sync`, are not withheld.
 - A direct connection has only the guards that its client sends.
-- A request's first statement is not checked if it calls no function, because that would fail every long export that joins a global table. Its snapshot is too new only if the server stalls between the guard and it for the rest of the cutover.
-
-`documented/global-row-read-after-lock-wait-goes-back` shows the last, with a migration's lock as the stall. A direct transaction with both documented checks is refused by the second.
-
-Left to try: the same wait, which needs a round trip after every request. Or a check between `Bind` and `Execute`, which spares long exports, but has no position in a `Query` or a `COPY`.
+- A first statement that ends before its router knows of the cutover's end does not wait, as in a router that is cut off from the controllers. No script shows that. A round trip after every request would close it, and was not built.

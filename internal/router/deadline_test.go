@@ -99,6 +99,24 @@ func TestNewOwnerLearnsHowLongAWriteHasWaited(t *testing.T) {
 	require.Equal(t, "t", f.queryText(conn, "SELECT n <= -200 FROM item WHERE org_id = '1'"))
 }
 
+func TestWaitAtACutoverDoesNotShortenTheWaitsOfLaterRequests(t *testing.T) {
+	f := newFixture(t)
+	for _, cell := range f.cells {
+		pgtest.Exec(t, cell.AppDSN, "CREATE TABLE attempt (id serial)")
+	}
+	conn := f.connectClient("app@1")
+	f.beginMove()
+	frozen := f.freezeTenant()
+	f.executeSQL(conn, "BEGIN")
+	result := f.startSQL(conn, countAttemptSQL+"UPDATE item SET n = current_setting('cellshift.max_wait_ms')::int WHERE org_id = '1'")
+	f.waitUntil(0, "(SELECT last_value > 1 FROM attempt_id_seq)")
+	time.Sleep(200 * time.Millisecond) // Only a wait of over 50 ms is deducted.
+	f.finishCutover(frozen)
+	require.NoError(t, <-result)
+	require.Equal(t, "t", f.queryText(conn, "SELECT n < 0 FROM item WHERE org_id = '1'"))
+	require.Equal(t, "t", f.queryText(conn, "SELECT current_setting('cellshift.max_wait_ms')::int >= 0"))
+}
+
 // The sleep stands for a wait for a global row, which the router cannot tell from it.
 func TestRefusedAttemptOnACellWithGlobalTablesCountsTowardsTheBufferTimeout(t *testing.T) {
 	f := newFixture(t, withShortBufferTimeout)

@@ -109,8 +109,9 @@ type round struct {
 	fenceWaitStart time.Time
 	// attachTime is zero unless the backend was idle after the request arrived, so that its transaction has begun since.
 	attachTime time.Time
-	// checkedEpoch is the minimum epoch that the last guard was given.
-	checkedEpoch domain.Epoch
+	// checkedEpoch is the minimum epoch that the last guard was given, for checkedTenant.
+	checkedEpoch  domain.Epoch
+	checkedTenant *routes.Tenant
 	// hasTenantLeft means that failure is a refusal by a cell that no longer owns the tenant.
 	hasTenantLeft bool
 	// isRepeatable is the result of sendReplayProbe.

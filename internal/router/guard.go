@@ -27,6 +27,8 @@ type guardState struct {
 	admission pool.Admission
 	// hasSettings means that no statement since the last guard can have undone its assignments.
 	hasSettings bool
+	// hasDeductedWait means that a guard has assigned a negative longest wait, which lasts for the transaction.
+	hasDeductedWait bool
 	// sessionTenant, unless it is empty, is the value of both tenant settings after a commit, provided that no statement assigns them.
 	sessionTenant domain.TenantKey
 	// assignsSessionTenant means that a guard has assigned those settings for the session.
@@ -81,12 +83,13 @@ func (g readGuard) guardStatement(info *sqlscan.Statement, sql string, isIrrever
 }
 
 // getMaxWaitMilliseconds is not positive if a refused write can wait in the router, where it holds no backend.
-// A negative value is what the cell must deduct from its other waits. See cellshift.get_wait_deadline.
+// A negative value is what the cell must deduct from its other waits. See cellshift.get_wait_deadline. The transaction records it.
 func (g readGuard) getMaxWaitMilliseconds(canReplay bool) int64 {
 	switch {
 	case !canReplay || !g.round.isReplayable:
 		return max(1, g.wait.getRemainingWait().Milliseconds())
 	case g.hasWaitedNearCutover():
+		g.transaction.guard.hasDeductedWait = true
 		return -(g.wait.getElapsed() + cellWaitMargin).Milliseconds()
 	default:
 		return 0
@@ -127,7 +130,7 @@ func (g readGuard) findAdmission() pool.Admission {
 
 // selectGuard returns the cheapest guard that is sufficient for the next statement.
 func (g readGuard) selectGuard() guardForm {
-	if g.hasWaitedNearCutover() {
+	if g.hasWaitedNearCutover() || g.transaction.guard.hasDeductedWait {
 		// Only the full check always assigns the longest wait.
 		return guardForm{}
 	}
@@ -169,6 +172,7 @@ func (g readGuard) trySendBoundGuard(info *sqlscan.Statement, sql string) bool {
 	g.backend.Output = wire.AppendBind(g.backend.Output, "", guard.Name, g.guardArguments)
 	g.expectResponse(wire.Bind, originBoundGuard)
 	g.round.isGuarded, g.round.hasSentGuard, g.round.hasSentBoundGuard, g.round.checkedEpoch, t.guard.hasSettings = true, true, true, g.minimumEpoch, true
+	g.round.checkedTenant = t.tenant
 	return true
 }
 
@@ -185,7 +189,7 @@ func (k *stateKeeper) saveSessionTenant() {
 
 // sendGuard queues the guard without Sync: it shares the next statement's transaction, and its failure skips that statement.
 func (g readGuard) sendGuard(form guardForm, canReplay bool) {
-	g.round.checkedEpoch = g.getMinimumEpoch()
+	g.round.checkedEpoch, g.round.checkedTenant = g.getMinimumEpoch(), g.transaction.tenant
 	g.sendGuardStatement(form, g.getMaxWaitMilliseconds(canReplay), originGuard)
 	g.round.isGuarded, g.round.hasSentGuard, g.transaction.guard.hasSettings = true, true, true
 }
@@ -246,7 +250,7 @@ func (g readGuard) runSessionGuard() error {
 
 // formatGuard returns the guard as a statement for a script. It is the full check, since an earlier statement could deallocate a prepared one.
 func (g readGuard) formatGuard(canReplay bool) string {
-	g.round.hasSentGuard, g.round.checkedEpoch = true, g.getMinimumEpoch()
+	g.round.hasSentGuard, g.round.checkedEpoch, g.round.checkedTenant = true, g.getMinimumEpoch(), g.transaction.tenant
 	return g.formatInlineGuard("SELECT "+admitSQL, g.getMaxWaitMilliseconds(canReplay))
 }
 

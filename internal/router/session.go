@@ -103,7 +103,7 @@ func (s *session) finishRound() error {
 	if s.round.isComplete {
 		if s.backend != nil {
 			s.state.reserveCancellableBackend()
-			if err := s.waitForProcedureReads(); err != nil {
+			if err := s.waitForGlobalReads(); err != nil {
 				return err
 			}
 			stateErr = s.state.finishBackendRound()
