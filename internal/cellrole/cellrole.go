@@ -12,6 +12,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"log/slog"
 	"regexp"
 	"strings"
 
@@ -193,10 +194,37 @@ func Uninstall(ctx context.Context, admin *pgx.Conn) error {
 		return err
 	}
 	role := getRoleName(database)
+	if err := revokeGrantsInOtherDatabases(ctx, admin, role); err != nil {
+		return err
+	}
 	script := "DROP SCHEMA IF EXISTS cellshift_admin CASCADE;" + formatDropRole(role) + formatDropRole(pg.GetReplicationRoleName(role))
 	block := "BEGIN IF to_regnamespace('cellshift') IS NULL THEN EXECUTE " + pg.QuoteLiteral(script) + "; END IF; END"
 	if err := executeDDL(ctx, admin, "DO "+pg.QuoteLiteral(block)); err != nil {
 		return fmt.Errorf("drop role %s: %w", role, err)
+	}
+	return nil
+}
+
+// revokeGrantsInOtherDatabases revokes the grants to role in each database in which it owns nothing, unless admin's database has the schema cellshift.
+// An isolated tenant's database has copies of them. A database in which that fails keeps the role from being dropped.
+func revokeGrantsInOtherDatabases(ctx context.Context, admin *pgx.Conn, role string) error {
+	var databases []string
+	if err := admin.QueryRow(ctx, `SELECT ARRAY(SELECT datname::text FROM pg_shdepend JOIN pg_database ON pg_database.oid = dbid
+		WHERE refclassid = 'pg_authid'::regclass AND refobjid = to_regrole($1) AND datname <> current_database() AND to_regnamespace('cellshift') IS NULL
+		GROUP BY datname HAVING bool_and(deptype IN ('a', 'i')))`, role).Scan(&databases); err != nil {
+		return fmt.Errorf("list the databases with grants to role %s: %w", role, err)
+	}
+	for _, database := range databases {
+		config := admin.Config()
+		config.Database = database
+		conn, err := pg.ConnectConfig(ctx, config)
+		if err == nil {
+			err = executeDDL(ctx, conn, "DROP OWNED BY "+role)
+			pg.Close(conn)
+		}
+		if err != nil {
+			slog.Warn("cannot revoke the grants to a removed cell's role", "role", role, "database", database, "error", err)
+		}
 	}
 	return nil
 }
