@@ -39,16 +39,29 @@ func (table *Table) GetNeedsOwnerPredicate(alias string) string {
 
 // GetAwaitsParentPredicate is true if the row names, without a foreign key or `dangling: true`, an absent parent that the cell has not deleted within a day.
 func (table *Table) GetAwaitsParentPredicate(alias string) string {
-	const parentAlias = "cellshift_awaited"
 	terms := []string{"false"}
 	for _, link := range table.Parents {
-		if !link.Enforced && !slices.ContainsFunc(table.References, func(reference *Reference) bool { return reference.Link == link && reference.AllowsDangling }) {
-			terms = append(terms, restrictValue(link.namesParent(alias), fmt.Sprintf(
-				"NOT EXISTS (SELECT FROM %s AS %s WHERE %s OFFSET 0) AND NOT EXISTS (SELECT FROM cellshift.deleted_key WHERE key_digest = %s OFFSET 0)",
-				link.Parent.GetRelation(), parentAlias, link.GetJoinCondition(alias, parentAlias), link.GetKeyDigestExpression(link.GetParentValue(alias)))))
+		if link.CanAwaitParent() {
+			terms = append(terms, restrictValue(link.namesParent(alias), fmt.Sprintf("%s AND NOT EXISTS (SELECT FROM cellshift.deleted_key WHERE key_digest = %s OFFSET 0)",
+				link.getAbsentParentPredicate(alias), link.GetKeyDigestExpression(link.GetParentValue(alias)))))
 		}
 	}
 	return joinOr(terms...)
+}
+
+// CanAwaitParent reports whether the link has neither a foreign key nor `dangling: true`.
+func (link *ParentLink) CanAwaitParent() bool {
+	return !link.Enforced && !slices.ContainsFunc(link.Child.References, func(reference *Reference) bool { return reference.Link == link && reference.AllowsDangling })
+}
+
+func (link *ParentLink) getAbsentParentPredicate(alias string) string {
+	const parentAlias = "cellshift_awaited"
+	return fmt.Sprintf("NOT EXISTS (SELECT FROM %s AS %s WHERE %s OFFSET 0)", link.Parent.GetRelation(), parentAlias, link.GetJoinCondition(alias, parentAlias))
+}
+
+// GetOrphanedPredicate is true for a child whose parent is absent, if it needs an owner and has none. It omits GetCondition.
+func (link *ParentLink) GetOrphanedPredicate(alias string) string {
+	return joinAnd(link.getAbsentParentPredicate(alias), link.Child.GetOwnerExpression(alias)+" IS NULL", link.Child.GetNeedsOwnerPredicate(alias))
 }
 
 // GetNullOwnerPredicate is true if every column of the table's rule is NULL, which an index on one of them can serve.

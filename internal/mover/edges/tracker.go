@@ -25,6 +25,7 @@ type Tracker struct {
 	schema  *tenancy.Schema
 
 	pending pendingKeys
+	deleted deletedKeys
 	// removed is nil until ListRemovedEdges has run after the start, or after a final round.
 	removed *removedEdges
 	// hasObsoleteClaims is true if cellshift.detached_parent can have keys that have left the tenant.
@@ -44,7 +45,7 @@ func NewTracker(ctx context.Context, applier *transfer.Applier, backlog *changel
 	// During the copy no round can release a key for which another move waits, because a chunk can still commit its children.
 	return &Tracker{
 		applier: applier, backlog: backlog, source: source, schema: schema,
-		pending: pendingKeys{}, hasObsoleteClaims: true, holdRequests: make(chan fence.EdgeHold, 1),
+		pending: pendingKeys{}, deleted: deletedKeys{seenAt: map[changelog.Change]time.Time{}}, hasObsoleteClaims: true, holdRequests: make(chan fence.EdgeHold, 1),
 	}, applier.DeleteChildlessParentKeys(ctx)
 }
 
@@ -85,6 +86,7 @@ func (tracker *Tracker) PlanRound(ctx context.Context, batch *changelog.Batch, d
 	}
 	owned, err := tracker.applier.FindOwnedKeys(ctx, batch.Snapshot, batch.Changes)
 	if err == nil {
+		tracker.deleted.recordRound(batch.Changes, owned, tracker.pending, time.Now())
 		err = tracker.findFallenBackKeys(ctx, batch.Snapshot, owned.Fallbacks)
 	}
 	if err != nil {

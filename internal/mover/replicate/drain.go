@@ -79,7 +79,7 @@ func (loop *roundLoop) runFinalRounds(ctx context.Context, freeze cutover.Freeze
 
 // checkFinalRound reports whether the target is complete once final has committed. Otherwise another round can follow.
 func (loop *roundLoop) checkFinalRound(ctx context.Context, final *round) (isLast bool, err error) {
-	switch reason := final.getWaitReason(); {
+	switch reason := cmp.Or(final.getWaitReason(), final.reinsertionWait); {
 	case reason != nil:
 		return false, fmt.Errorf("%w: waiting for %s", errNotDrained, reason.description)
 	case final.hasNewAssignments:

@@ -138,7 +138,7 @@ func (loop *roundLoop) advanceRound(ctx context.Context) error {
 	loop.state.latest = &roundOutcome{
 		startedAt: start, hasConverged: loop.schedule.recordRound(start, latest.duration),
 		chunkPhase: loop.tracker.GetPhase(), isComplete: latest.isComplete && latest.batch.IsComplete(), changesPerSecond: changesPerSecond,
-		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: latest.getSubtreeWait(),
+		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: latest.getSubtreeWait(), reinsertionWait: latest.reinsertionWait,
 		needsEdgeHold: loop.edges.CanHoldHelp(latest.subtrees, maxWriterAge), subtreeBlocker: latest.subtrees.FindBlocker(),
 	}
 	// The verifier sets the flag before the tracker learns of the repair, so it is read after the phase.

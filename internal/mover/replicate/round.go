@@ -36,6 +36,8 @@ type round struct {
 	isComplete bool
 	// missingReference is set if the target lacks a referenced row.
 	missingReference *waitReason
+	// reinsertionWait is set if a cutover is allowed, and would leave the children of a recently deleted parent on the source.
+	reinsertionWait *waitReason
 	// hasNewAssignments is true if the round has logged shared rows, which only a later round copies.
 	hasNewAssignments bool
 	// createdKeys has the new immutable rows of the tenant.
@@ -144,6 +146,15 @@ func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bo
 	result.subtrees, err = loop.edges.PlanRound(ctx, batch, deferred, isFinal)
 	if err != nil {
 		return err
+	}
+	if isFinal || run.GetSpecification().GetCutoverAllowed() {
+		tableName, err := loop.edges.FindAwaitingChildren(ctx, batch.Snapshot)
+		if err != nil {
+			return err
+		}
+		if tableName != "" {
+			result.reinsertionWait = newWaitReason("the tenant to insert a deleted parent again, or to delete its rows of %s, which would stay on cell %s", tableName, run.source.Name)
+		}
 	}
 	var descendants changelog.Set
 	var listing errgroup.Group

@@ -39,9 +39,9 @@ type roundOutcome struct {
 	duration         time.Duration
 	// hasConverged is true if a further round would be no shorter.
 	hasConverged bool
-	// missingReference prevents the phase READY, and subtreeWait and longWriter prevent an attempt.
-	missingReference, subtreeWait, longWriter *waitReason
-	isReported, areWritersChecked             bool
+	// missingReference prevents the phase READY, and the others prevent an attempt.
+	missingReference, subtreeWait, reinsertionWait, longWriter *waitReason
+	isReported, areWritersChecked                              bool
 	// subtreeBlocker is the transaction that subtreeWait names.
 	subtreeBlocker *fence.Transaction
 	// needsEdgeHold is true if new pending keys keep blocking the cutover.
@@ -147,6 +147,8 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 		return step{action: actionWait, reason: latest.longWriter}
 	case latest.subtreeWait != nil && (next == interventionNone || next == interventionLongFreeze && !latest.needsEdgeHold):
 		return step{action: actionWait, reason: latest.subtreeWait}
+	case latest.reinsertionWait != nil:
+		return step{action: actionWait, reason: latest.reinsertionWait}
 	case !isPrepared && now.Before(state.closedGate.retryAt):
 		return step{action: actionWait, reason: state.closedGate.reason}
 	case !isPrepared:

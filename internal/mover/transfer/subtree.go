@@ -37,6 +37,33 @@ func (applier *Applier) ListChildren(ctx context.Context, snapshot *pg.Snapshot,
 	return nil
 }
 
+// FindOrphanedChildren returns the name of a table with a row that awaits one of the parents that changes name, on the source under snapshot, or "".
+// It takes no round trip if foreign keys enforce all of their links.
+func (applier *Applier) FindOrphanedChildren(ctx context.Context, snapshot *pg.Snapshot, changes []changelog.Change) (tableName string, err error) {
+	queries := &newLookups().source
+	for link, keys := range applier.groupParentKeys(changes) {
+		if !link.CanAwaitParent() {
+			continue
+		}
+		child := applier.Catalog.GetTable(link.Child.OID).Source
+		predicate := link.GetKeysCondition(Alias, "$1::text[]::"+link.ParentColumn.GetBaseType()+"[]")
+		queries.Queue("SELECT EXISTS (SELECT "+child.getFromSQL(predicate+" AND "+link.GetOrphanedPredicate(Alias))+")", child.getParentValues(link, keys)).QueryRow(func(row pgx.Row) error {
+			var hasRow bool
+			err := row.Scan(&hasRow)
+			if hasRow {
+				tableName = max(tableName, link.Child.Name.String())
+			}
+			return err
+		})
+	}
+	if queries.Len() > 1 {
+		if err := snapshot.SendBatch(ctx, queries); err != nil {
+			return "", fmt.Errorf("search for the children of deleted parents: %w", err)
+		}
+	}
+	return tableName, nil
+}
+
 // lookups are index searches on both cells. A table such as projects can have hundreds of links, so they are prepared and pipelined.
 type lookups struct{ source, target pgx.Batch }
 

@@ -1,0 +1,67 @@
+package edges
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cellshift/cellshift/internal/mover/changelog"
+	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/pg"
+)
+
+const (
+	// reinsertionTimeout is how long a cutover waits for the reinsertion of a deleted parent whose children remain.
+	reinsertionTimeout = 5 * time.Second
+	// maxReinsertionDelay is how long such parents may delay a cutover without interruption. The tenant is then taken to keep children of deleted parents.
+	maxReinsertionDelay = 15 * time.Second
+)
+
+// deletedKeys has the parent keys that the tenant has recently deleted or changed. Without a foreign key their children
+// remain and have no tenant, so a cutover before the key's reinsertion would leave them on the source.
+type deletedKeys struct {
+	// seenAt is when a round first had the latest deletion of each key, which has no TransactionID.
+	seenAt map[changelog.Change]time.Time
+	// delayedSince is zero unless the latest search has found children.
+	delayedSince time.Time
+}
+
+// recordRound must precede pending.plan.
+func (deleted *deletedKeys) recordRound(changes changelog.Set, owned transfer.OwnedKeys, pending pendingKeys, now time.Time) {
+	maps.DeleteFunc(deleted.seenAt, func(_ changelog.Change, seenAt time.Time) bool { return now.Sub(seenAt) >= reinsertionTimeout })
+	for change := range changes {
+		// A pending key recurs in each round.
+		if _, isPresent := owned.Source[change]; isPresent || change.Kind != changelog.KindEndedEdge || pending[change] != nil {
+			continue
+		}
+		key := changelog.Change{Kind: change.Kind, TableOID: change.TableOID, Key: change.Key}
+		// The target lacks a known key if one round has both its reinsertion and its next deletion.
+		if _, isKnown := deleted.seenAt[key]; isKnown || owned.Target[change] {
+			deleted.seenAt[key] = now
+		}
+	}
+	if len(deleted.seenAt) == 0 {
+		deleted.delayedSince = time.Time{}
+	}
+}
+
+// recordSearch reports whether the search's result delays the cutover.
+func (deleted *deletedKeys) recordSearch(hasChildren bool, now time.Time) bool {
+	if !hasChildren {
+		clear(deleted.seenAt)
+		deleted.delayedSince = time.Time{}
+	} else if deleted.delayedSince.IsZero() {
+		deleted.delayedSince = now
+	}
+	return hasChildren && now.Sub(deleted.delayedSince) < maxReinsertionDelay
+}
+
+// FindAwaitingChildren returns the name of a table whose rows await a parent's reinsertion under snapshot, or "". It must follow that round's PlanRound.
+func (tracker *Tracker) FindAwaitingChildren(ctx context.Context, snapshot *pg.Snapshot) (tableName string, err error) {
+	tableName, err = tracker.applier.FindOrphanedChildren(ctx, snapshot, slices.Collect(maps.Keys(tracker.deleted.seenAt)))
+	if err != nil || !tracker.deleted.recordSearch(tableName != "", time.Now()) {
+		return "", err
+	}
+	return tableName, nil
+}
