@@ -15,6 +15,8 @@
 **Cost.** A direct client whose routine has such a handler gets `P0004` instead of `40001`, also if the handler would have raised the error again. A refusal below an application's routine scans the
 user-defined part of `pg_proc`.
 
+**Two missed forms,** found by the independent check of clients' histories. A `DO` block's source was sought only in the query and the stack, which lack the body of an SQL function, and `\n` in an escape string joined the keyword after it. The search now includes the stack's SQL functions, and reads escaped white space as a space (`clients/do-block-handler-hides-refused-write.sh`).
+
 **Limits.** A handler in C is not detected. The cell's role cannot terminate a superuser's session, so a superuser's handler for `assert_failure` still hides a refusal.
 
 **Tests.** `test/bugs/clients/exception-handler-hides-refused-write.sh`, `TestExceptionHandlerCannotHideRefusal`.

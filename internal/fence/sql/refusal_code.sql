@@ -2,15 +2,26 @@
 -- handler's subtransaction also discards everything that could fail the commit, so the refusal itself must pass the handler.
 
 -- The source of each of the application's procedural routines in call_stack. The stack's text depends on lc_messages, so this matches
--- only names, and can yield further routines. A DO block is part of the client's query, or of a statement that the stack quotes.
+-- only names, and can yield further routines. A DO block is part of the client's query, of an SQL function, or of a statement that the stack quotes.
 CREATE OR REPLACE FUNCTION cellshift.list_calling_routines(call_stack text) RETURNS TABLE (source text, is_plpgsql boolean)
 LANGUAGE plpgsql AS $$
 DECLARE
     statements text := concat(current_query(), E'\n', call_stack);
+    routine record;
 BEGIN
-    RETURN QUERY SELECT prosrc COLLATE "default", lanname = 'plpgsql' FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
-    WHERE pg_proc.oid >= 16384 AND lanispl AND pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('cellshift', 'cellshift_admin'))
-        AND (strpos(call_stack, quote_ident(proname) || '(') > 0 OR strpos(call_stack, proname || '"') > 0 OR strpos(call_stack, proname || '(') > 0);
+    FOR routine IN
+        SELECT prosrc COLLATE "default", lanname FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
+        WHERE pg_proc.oid >= 16384 AND (lanispl OR lanname = 'sql') AND pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('cellshift', 'cellshift_admin'))
+            AND (strpos(call_stack, quote_ident(proname) || '(') > 0 OR strpos(call_stack, proname || '"') > 0 OR strpos(call_stack, proname || '(') > 0)
+    LOOP
+        IF routine.lanname = 'sql' THEN
+            statements := concat(statements, E'\n', routine.prosrc);
+        ELSE
+            RETURN QUERY SELECT routine.prosrc, routine.lanname = 'plpgsql';
+        END IF;
+    END LOOP;
+    -- The letter of an escape such as \n would join the following keyword.
+    statements := concat(statements, E'\n', regexp_replace(statements, E'\\\\([nrtf]|x0?[9acdACD]|0?1[1245]|u?000[9acdACD])', ' ', 'g'));
     IF strpos(call_stack, 'inline_code_block') > 0 THEN
         RETURN QUERY SELECT statements, true;
     END IF;
