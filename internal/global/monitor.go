@@ -44,13 +44,22 @@ func MaintainLog(ctx context.Context, querier pg.Querier, retention Retention) e
 }
 
 // SetReplicas records on the home the cells that must apply a deletion before its key can be inserted again. names can include the home.
+// It keeps the replicas that are in cellshift.known_cell: a recovered authority can lack a cell that still serves its tenants.
 func SetReplicas(ctx context.Context, querier pg.Querier, names []domain.CellName) error {
-	_, err := querier.Exec(ctx, `WITH removed AS (DELETE FROM cellshift.global_replica WHERE cell_name <> ALL ($1::text[]))
+	_, err := querier.Exec(ctx, `WITH removed AS (DELETE FROM cellshift.global_replica WHERE cell_name <> ALL ($1::text[]) AND cell_name NOT IN (SELECT name FROM cellshift.known_cell))
 		INSERT INTO cellshift.global_replica SELECT name FROM cellshift.global_state, unnest($1::text[]) name WHERE is_home AND name <> home_cell ON CONFLICT DO NOTHING`, names)
 	if err != nil {
 		return fmt.Errorf("record the replicas of global tables: %w", err)
 	}
 	return nil
+}
+
+// ListReplicas returns the cells for which the home's reinsertions wait.
+func ListReplicas(ctx context.Context, querier pg.Querier) (names []string, err error) {
+	if err := querier.QueryRow(ctx, "SELECT array_agg(cell_name ORDER BY cell_name) FROM cellshift.global_replica").Scan(&names); err != nil {
+		return nil, fmt.Errorf("read the replicas of global tables: %w", err)
+	}
+	return names, nil
 }
 
 // ReadStatus returns nil for a cell without global tables.

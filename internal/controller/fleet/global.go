@@ -231,7 +231,21 @@ func (m *monitor) watchGlobalTables(ctx context.Context, s session) error {
 	if current.Error != "" || current.Lag > maxSilentLag {
 		return fmt.Errorf("the global tables are behind their home: %s", cmp.Or(current.Error, "a mover is comparing them, or no mover runs"))
 	}
-	return m.fleet.checkTriggerWrites(ctx, s)
+	if err := m.fleet.checkTriggerWrites(ctx, s); err != nil || !current.IsHome {
+		return err
+	}
+	return m.fleet.checkReplicasRegistered(ctx, s)
+}
+
+// checkReplicasRegistered fails if the home waits for a replica that the authority lacks, as during a recovery.
+func (f *Fleet) checkReplicasRegistered(ctx context.Context, home session) error {
+	names, err := global.ListReplicas(ctx, home)
+	names = slices.DeleteFunc(names, func(name string) bool { return f.store.Cells.Get(name) != nil })
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	return fmt.Errorf("a deleted global key cannot be inserted again while cell %[1]s is not registered: run `cellshift cell add` for it, "+
+		"or, if it is gone for good, DELETE FROM cellshift.known_cell WHERE name = '%[1]s' on this cell", names[0])
 }
 
 // demoteFormerHome precedes the confirmation of a server, which can have been restored to a time when it was the home.
