@@ -33,10 +33,23 @@ Positions past the share are now refused up to the end of the last share of any 
 The upgrade locks each table with a sequence briefly. A reset still uses up a share, except that of a transaction's own `TRUNCATE`.
 
 **Not fixed.** `nextval` has no hook. A value is unchecked if the application draws it itself between the reset and the next insert or periodic check, or if its insert was already running at the reset (`clients/insert-that-spans-sequence-reset-gets-other-cells-id`).
-The tester of the fix showed three more cases (`documented/recreated-sequence-issues-other-cells-ids.sh`): a sequence that is recreated has no share yet, and no trigger fires if it is disabled or in replica role.
-Firing in replica role was rejected by reasoning, since the mover's inserts would then lock and set sequences.
-Two later finds have expected failures and no attempt yet. A renamed sequence has no share until the next grant (`clients/reset-of-renamed-sequence-repeats-purged-ids.sh`).
-A purge records nothing for a sequence that is below its share, so a reload before the next grant repeats the purged IDs (`clients/reload-repeats-ids-purged-after-restart.sh`). The fix for `TRUNCATE` reopened that; recording the start of the last fifth should close it.
+
+## Renamed and recreated sequences, loaders and purges
+
+**Found by** the testers of that fix.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After `RENAME` and a reset, inserts repeated a purged tenant's IDs. | The fence ignored a share whose sequence had another name, to omit the OIDs of a restored dump. | The share records the cluster and the OID of `sequence_share`, which a restore changes and a renaming does not. | `clients/reset-of-renamed-sequence-repeats-purged-ids.sh`, `TestShareOfOtherOIDScopeIsIgnored` |
+| A conversion from `serial` to an identity issued another cell's IDs. | The new sequence had no share until the next grant. | It inherits its column's share if it belongs to that column and has none. | `documented/recreated-sequence-issues-other-cells-ids.sh`, `TestInsertWithChangedSequenceInShareOfOtherCellIsRefused` |
+| So did a loader with `DISABLE TRIGGER USER`, or in replica role. | The trigger did not fire. | It is `ENABLE ALWAYS`, and the event trigger enables it again on every cell. It returns at once for a mover, which must not lock the sequence. | The same script |
+| A reload after a purge repeated the purged IDs. | The purge recorded nothing for a sequence outside its share. | It records the start of the last fifth. | `clients/reload-repeats-ids-purged-after-restart.sh`, `TestReloadSkipsIDsPurgedWhileSequenceWasOutsideShare` |
+
+**A fault of the first draft.** `CREATE SEQUENCE` and `RENAME` take the lock by which the fence recognises `TRUNCATE ... RESTART IDENTITY`. The sequence then returned to the share's start, and inserts failed with `23505` (`TestInsertAfterChangeOfSequenceGetsIDOfShare`).
+
+**Rejected by reasoning.** Letting any sequence in the column's default inherit the share: one that supplies other tables too would enter another cell's range of those. A new sequence without `OWNED BY` therefore stays unchecked until the next grant (`clients/new-sequence-without-owner-issues-other-cells-ids.sh`).
+
+**Cost.** One call of the trigger function for each of a mover's insert statements, not measured. Until the next grant, each insert into a table with a renamed or recreated sequence runs a few catalog queries.
 
 **Tests.** Under test/bugs/clients: `sequence-reset-*.sh`, `insert-after-own-sequence-restart-gets-other-cells-id.sh`, and the expected failure `nextval-after-sequence-reset-returns-other-cells-id.sh`.
 `TestInsertAfterSequenceResetGetsUnusedIDOfShare`, `TestInsertInDistantShareOfOtherCellIsRefused`, `TestCheckOrderReadsPositionThatIsNotCalled`.

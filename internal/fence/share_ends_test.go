@@ -212,3 +212,81 @@ func TestReloadThatExceedsShareSucceedsAfterNextGrant(t *testing.T) {
 	f.execute(f.app, reloadSQL)
 	require.Equal(t, "0", f.queryText(f.admin, countForeignIDsSQL))
 }
+
+func TestInsertAfterChangeOfSequenceGetsIDOfShare(t *testing.T) {
+	t.Parallel()
+	for name, changeSQL := range map[string]string{
+		"renamed":  "ALTER SEQUENCE ticket_id_seq RENAME TO issue_id_seq; SELECT setval('issue_id_seq', 7)",
+		"identity": "ALTER TABLE ticket ALTER id DROP DEFAULT; DROP SEQUENCE ticket_id_seq; ALTER TABLE ticket ALTER id ADD GENERATED ALWAYS AS IDENTITY",
+		"replaced": `ALTER SEQUENCE ticket_id_seq RENAME TO old_id_seq; CREATE SEQUENCE ticket_id_seq OWNED BY ticket.id;
+			ALTER TABLE ticket ALTER id SET DEFAULT nextval('ticket_id_seq')`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newShareFixture(t, ticketTable)
+			f.execute(f.app, strings.Repeat(ticketInsert+";", 5))
+			f.execute(f.app, changeSQL+";"+ticketInsert+";"+ticketInsert)
+			require.Equal(t, "0", f.queryText(f.admin, countForeignIDsSQL))
+			require.NoError(t, f.assignShares("cell-1"))
+			f.execute(f.app, ticketInsert)
+		})
+	}
+}
+
+func TestInsertWithChangedSequenceInShareOfOtherCellIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, changeSQL := range map[string]string{
+		"renamed":  "ALTER SEQUENCE ticket_id_seq RENAME TO issue_id_seq",
+		"identity": "DROP SEQUENCE ticket_id_seq CASCADE; ALTER TABLE ticket ALTER id ADD GENERATED ALWAYS AS IDENTITY",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newShareFixture(t, ticketTable)
+			require.NoError(t, f.assignShares("cell-1"))
+			foreignID := f.queryText(f.admin, "SELECT last_value + 5 FROM cellshift.sequence_share")
+			f.execute(f.app, changeSQL+"; SELECT setval(pg_get_serial_sequence('ticket', 'id'), "+foreignID+")")
+			f.requireExceededShare(ticketInsert)
+			require.NoError(t, f.assignShares("cell-1"))
+			f.execute(f.app, ticketInsert)
+		})
+	}
+}
+
+func TestOnlyColumnsOwnNewSequenceInheritsShare(t *testing.T) {
+	t.Parallel()
+	f := newShareFixture(t, ticketTable+"CREATE TABLE label (id smallserial PRIMARY KEY, org_id bigint); ALTER SEQUENCE label_id_seq AS integer")
+	f.execute(f.app, `DROP SEQUENCE ticket_id_seq CASCADE; CREATE SEQUENCE counter OWNED BY ticket.id;
+		ALTER SEQUENCE label_id_seq OWNED BY ticket.id; ALTER TABLE ticket ALTER id SET DEFAULT nextval('label_id_seq');`+ticketInsert)
+	require.Equal(t, "1", f.queryText(f.app, "SELECT nextval('counter')"))
+	require.Equal(t, "0", f.queryText(f.admin, countForeignIDsSQL+" AND sequence_name = 'public.label_id_seq'"))
+}
+
+// In a restored dump, the stored OIDs can be those of another table and its sequence.
+func TestShareOfOtherOIDScopeIsIgnored(t *testing.T) {
+	t.Parallel()
+	f := newShareFixture(t, ticketTable)
+	f.execute(f.admin, "SELECT cellshift.define_share_ends(replace(cellshift.get_share_ends()::text, cellshift.get_oid_scope(), '1/1')::jsonb)")
+	f.execute(f.app, "ALTER SEQUENCE ticket_id_seq RENAME TO issue_id_seq; SELECT setval('issue_id_seq', 7);"+ticketInsert)
+	require.Equal(t, "8", f.queryText(f.app, "SELECT id FROM ticket"))
+}
+
+func TestReloadSkipsIDsPurgedWhileSequenceWasOutsideShare(t *testing.T) {
+	t.Parallel()
+	for name, changeSQL := range map[string]string{
+		"restarted": "ALTER SEQUENCE ticket_id_seq RESTART",
+		"exceeded":  "SELECT setval('ticket_id_seq', 2000000000)",
+		"renamed":   "ALTER SEQUENCE ticket_id_seq RENAME TO issue_id_seq",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newShareFixture(t, ticketTable)
+			f.execute(f.app, strings.Repeat(ticketInsert+";", 5))
+			purgedID := f.queryText(f.app, "SELECT max(id) FROM ticket")
+			f.execute(f.app, changeSQL)
+			f.execute(f.admin, idrange.RecordPurgeSQL+";"+idrange.RecordPurgeSQL)
+			f.execute(f.app, "TRUNCATE ticket RESTART IDENTITY;"+ticketInsert)
+			require.Equal(t, "1", f.queryText(f.app, "SELECT count(*) FROM ticket WHERE id > "+purgedID))
+			require.Equal(t, "0", f.queryText(f.admin, countForeignIDsSQL))
+		})
+	}
+}

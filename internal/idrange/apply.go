@@ -28,7 +28,7 @@ var (
 const uninstallSQL = `
 DO $$ BEGIN IF to_regproc('cellshift.define_share_ends') IS NOT NULL THEN PERFORM cellshift.define_share_ends('{}'); END IF; END $$;
 DROP FUNCTION IF EXISTS cellshift.offset_new_sequences(), cellshift.offset_sequences(oid[]), cellshift.wait_for_share_grant(), cellshift.lock_shares(),
-    cellshift.get_sequence_position(regclass), cellshift.record_purged_positions(), cellshift.define_share_ends(jsonb) CASCADE;
+    cellshift.get_sequence_position(regclass), cellshift.record_purged_positions(), cellshift.define_share_ends(jsonb), cellshift.get_oid_scope() CASCADE;
 DROP SEQUENCE IF EXISTS cellshift.exceeded_sequence;
 DROP TABLE IF EXISTS cellshift.sequence_share, cellshift.sequence_setting, cellshift.stale_sequence_cache, cellshift.purged_position`
 

@@ -100,6 +100,14 @@ BEGIN
 END
 $$;
 
+-- Changes when the database is restored from a dump, after which a stored OID can name any other relation.
+CREATE OR REPLACE FUNCTION cellshift.get_oid_scope() RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (pg_control_system()).system_identifier || '/' || to_regclass('cellshift.sequence_share')::oid;
+END
+$$;
+
 -- Replaces the fence's get_share_ends, unless it is current. It adds each purged_value that is in its share. The caller holds the share lock.
 CREATE OR REPLACE FUNCTION cellshift.define_share_ends(share_ends jsonb) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -117,19 +125,20 @@ BEGIN
 END
 $$;
 
+-- A sequence that was reset, renamed or dropped has lost its position. No move has taken a value from the share's last fifth, so its start is recorded instead.
 CREATE OR REPLACE FUNCTION cellshift.record_purged_positions() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cellshift.lock_shares();
     INSERT INTO cellshift.purged_position
-    SELECT DISTINCT sequence_name, purged_value FROM cellshift.sequence_share,
-        cellshift.get_sequence_position((SELECT seqrelid FROM pg_sequence WHERE seqrelid = to_regclass(sequence_name))) AS positions(purged_value)
-    WHERE purged_value BETWEEN SYMMETRIC first_value AND last_value
-    ON CONFLICT (sequence_name) DO UPDATE SET purged_value = excluded.purged_value
-    -- A sequence that was reset is before the earlier purge's position.
-    WHERE NOT EXISTS (SELECT FROM cellshift.sequence_share AS share
-        WHERE share.sequence_name = excluded.sequence_name AND excluded.purged_value BETWEEN SYMMETRIC first_value AND last_value
-            AND purged_position.purged_value BETWEEN SYMMETRIC excluded.purged_value AND last_value);
+    SELECT DISTINCT ON (sequence_name) sequence_name, CASE WHEN current_value BETWEEN SYMMETRIC start_value AND last_value THEN current_value
+        WHEN start_value BETWEEN SYMMETRIC reset_value AND last_value THEN start_value ELSE reset_value END
+    FROM cellshift.sequence_share LEFT JOIN cellshift.purged_position USING (sequence_name)
+    LEFT JOIN pg_sequence ON seqrelid = to_regclass(sequence_name),
+    LATERAL (SELECT cellshift.get_sequence_position(seqrelid), (last_value - (last_value::numeric - first_value) / 5)::bigint,
+        CASE WHEN purged_value BETWEEN SYMMETRIC first_value AND last_value THEN purged_value ELSE first_value END) AS positions(current_value, reset_value, start_value)
+    ORDER BY sequence_name, is_descending = COALESCE(seqincrement < 0, false) DESC -- A name has two shares if its sequence has changed direction.
+    ON CONFLICT (sequence_name) DO UPDATE SET purged_value = excluded.purged_value;
     PERFORM cellshift.define_share_ends(cellshift.get_share_ends());
 END
 $$;
@@ -140,7 +149,7 @@ WHERE EXISTS (SELECT FROM cellshift.sequence_share) AND NOT EXISTS (SELECT FROM 
 -- The digest of this file, by which a later release replaces the functions.
 COMMENT ON FUNCTION cellshift.offset_sequences IS '@digest@';
 REVOKE ALL ON FUNCTION cellshift.offset_sequences, cellshift.offset_new_sequences, cellshift.wait_for_share_grant, cellshift.lock_shares,
-    cellshift.get_sequence_position, cellshift.record_purged_positions, cellshift.define_share_ends FROM PUBLIC;
+    cellshift.get_sequence_position, cellshift.record_purged_positions, cellshift.define_share_ends, cellshift.get_oid_scope FROM PUBLIC;
 
 -- Event triggers fire in name order, and this one must follow the one that fences a new table.
 DO $$

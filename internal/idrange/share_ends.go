@@ -29,8 +29,10 @@ const defineShareEndsSQL = sequenceUseSQL + `, share_end AS MATERIALIZED (
     WHERE abs(last_value::numeric) < 9223372036854775807
 )
 SELECT cellshift.define_share_ends(COALESCE(jsonb_object_agg(root, table_ends), '{}')) FROM (
-    SELECT COALESCE(pg_partition_root(table_oid)::oid, table_oid) AS root, jsonb_agg(DISTINCT to_jsonb(share_end)) AS table_ends
-    FROM share_end JOIN sequence_use USING (sequence_oid) GROUP BY 1
+    SELECT root, jsonb_agg(entry || jsonb_build_object('column_number', column_number, 'oid_scope', (SELECT cellshift.get_oid_scope())) ORDER BY entry) AS table_ends FROM (
+        SELECT root, to_jsonb(share_end) AS entry, min(column_number) FILTER (WHERE table_oid = root) AS column_number
+        FROM share_end JOIN sequence_use USING (sequence_oid), COALESCE(pg_partition_root(table_oid)::oid, table_oid) AS root GROUP BY 1, 2
+    ) AS entries GROUP BY root
 ) AS fenced`
 
 // RecordPurgeSQL must commit before the purge of an old copy deletes a row. A sequence that is set back then does not repeat the copy's IDs.

@@ -39,7 +39,7 @@ JOIN LATERAL (VALUES
     ('~cellshift_creator_' || fenced.relation, 'O', 31, 'record_partition_change', root.relkind = 'p' AND fenced.definition -> 'templates' ? 'assignment_key'),
     ('cellshift_fence_' || fenced.relation, 'O', 29, 'fence_' || fenced.relation, true),
     ('cellshift_replica_' || fenced.relation, 'R', 29, 'fence_' || fenced.relation, true),
-    ('cellshift_sequences', 'O', 6, 'guard_sequences', member.relkind <> 'f' AND NOT fenced.definition ? 'is_local' AND cellshift.has_sequence_column(fenced.relation)),
+    ('cellshift_sequences', 'A', 6, 'guard_sequences', member.relkind <> 'f' AND NOT fenced.definition ? 'is_local' AND cellshift.has_sequence_column(fenced.relation)),
     ('cellshift_truncate', 'A', 34, 'guard_truncate', (NOT tree.is_shared OR fenced.definition ? 'is_immutable') AND member.relkind = 'r')
 ) AS expected(name, mode, type, function_name, is_needed) ON expected.is_needed;
 
@@ -172,7 +172,7 @@ BEGIN
 END $$;
 
 -- Creates the missing triggers of fenced_root and its partitions. With enables_existing, also
--- enables those that were disabled.
+-- enables those that were disabled. It always enables cellshift_sequences, since a loader that disables the triggers also resets sequences.
 CREATE OR REPLACE FUNCTION cellshift.create_triggers(fenced_root oid, enables_existing boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -193,7 +193,7 @@ BEGIN
             IF expected.mode <> 'O' THEN
                 PERFORM cellshift.enable_trigger(expected.relation, expected.name, expected.mode);
             END IF;
-        ELSIF enables_existing AND NOT expected.is_missing THEN
+        ELSIF (enables_existing OR expected.name = 'cellshift_sequences') AND NOT expected.is_missing THEN
             PERFORM cellshift.enable_trigger(expected.relation, expected.name, expected.mode);
         END IF;
     END LOOP;
