@@ -30,7 +30,20 @@
 
 ## What `nextval` leaves open
 
-A trigger before the insert helps neither of these, since the application calls `nextval` itself. This is reasoning, and no further fix was built.
+A trigger before the insert does not help if the application calls `nextval` itself. Only the sequence's own limits can stop that call.
 
-- `documented/key-sequence-passes-its-share.sh`: only `MAXVALUE` can stop `nextval`. Each renewal would need the sequence's lock, so one open transaction would stop all tenants at the share's end although the controllers run.
-- `operator/restored-cell-repeats-ids-without-controller.sh`: the restored files equal those of a crash at the time of the copy, after which `nextval` must succeed. No code of Cellshift runs between the server's start and that call.
+**Attempt, built and discarded.** A prototype set `MINVALUE` and `MAXVALUE` to the share in each grant. `documented/key-sequence-passes-its-share.sh` and
+`clients/nextval-after-sequence-reset-returns-other-cells-id.sh` passed with it. It broke three ordinary cases, which pass without it:
+
+| Case | Result |
+|---|---|
+| A move to a cell where one open transaction has called `nextval` | The grant failed with `55P03`, since each now needs the sequence's lock. So would a renewal. |
+| A new cell whose sequence has another cell's limits, as a schema dump gives it | It got no share, reported no error, and issued 8,589,934,594, from the other cell's first share. |
+| `setval` or `RESTART` below the share | `22003` and `22023`. Django's `loaddata` makes such a call. |
+
+The first two also follow from `MAXVALUE` alone. The second could be repaired by keeping each sequence's original limit in the ledger, which was not built; the first cannot.
+An event trigger on `ALTER SEQUENCE` could repair a `RESTART`, but not a `setval`, and was not built.
+
+**No fix is possible** for `operator/restored-cell-repeats-ids-without-controller.sh` while a cell must work without the controllers (by reasoning). The restored files equal those of a restart at the time of the copy,
+and `nextval` depends only on them. So it returns what it would have returned after that restart, and the tenant can have got those values. To refuse it, every restart would have to wait for a controller,
+and before PostgreSQL 17 no code of Cellshift even runs between the server's start and that call.

@@ -14,3 +14,7 @@
 
 The tester of the fix reproduced that cost: `test/bugs/histories/moves-overflow-integer-copy-of-bigint-id.sh`, an expected failure. The fix stays, since the old bug gave wrong answers silently, and this one gives an error.
 Smaller shares would only delay it, since each move to a lower share leaves the target's reserve unused, and they would make bursts of inserts fail on every `bigint` table for which the guess is wrong.
+
+**Attempt, built and discarded.** It kept the guess until the `integer` range ends. From 1,984,700,000, the IDs stayed below 2^31 for all 700 prepared moves, against an overflow at the third without it.
+But the share had shrunk to 30,700 values, so a bulk insert of that size would fail, also where the guess is wrong. It only delays the overflow: increasing IDs cost each move a reserve, so a bounded range allows a bounded number of moves.
+What is left is to refuse moves shortly before the guess ends, until the column is declared. That was not built.

@@ -10,4 +10,6 @@
 
 **Test.** `test/bugs/field/revert-makes-latest-row-an-older-one.sh`.
 
-**Why the remainder stays** (`documented/ids-of-narrow-keys-go-back.sh`, by reasoning). For IDs to increase, the target must leave the rest of its share unused at each move to a lower share. A `smallint` key would then lose about 120 of its 32,767 values per move, also for tenants that never write its table. Some hundred moves would use up most of its range, after which cells get no shares and IDs collide. That is worse than their order.
+**Why the remainder stays** (`documented/ids-of-narrow-keys-go-back.sh`). For IDs to increase, the target must leave the rest of its share unused at each move to a lower share, since a sequence has one position.
+An attempt that ordered every sequence was built, and run with alternating preparations of moves and one `nextval` after each. The IDs increased, but a `smallint` sequence was at 11,351 after 100 moves, at 22,908 after 300 and at 30,170 after 650.
+That also happens for tenants that never write the table. Neighbours' inserts would overflow, and cells without a share issue the same IDs, which is worse than their order. The attempt was discarded.

@@ -32,7 +32,7 @@ Positions past the share are now refused up to the end of the last share of any 
 **Cost.** About 3 µs of CPU time for each `INSERT` statement into a table with a sequence: 11.2 to 13.4 µs, against 7.9 to 10.5 µs with the trigger disabled, in three alternating runs of 100,000 statements in one transaction, on PostgreSQL 18 and an overloaded machine.
 The upgrade locks each table with a sequence briefly. A reset still uses up a share, except that of a transaction's own `TRUNCATE`.
 
-**Not fixed.** `nextval` has no hook. A value is unchecked if the application draws it itself between the reset and the next insert or periodic check, or if its insert was already running at the reset (`clients/insert-that-spans-sequence-reset-gets-other-cells-id`).
+**Not fixed.** `nextval` has no hook, and [an attempt with the sequence's limits](bug-exhausted-share.md#what-nextval-leaves-open) failed. A value is unchecked if the application draws it itself between the reset and the next insert or periodic check, or if its insert was already running at the reset (`clients/insert-that-spans-sequence-reset-gets-other-cells-id`).
 
 ## Renamed and recreated sequences, loaders and purges
 
