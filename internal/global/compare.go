@@ -136,6 +136,9 @@ func (batch *batch) compareTable(ctx context.Context, table *table) (merged []ro
 		return nil, newConflictError(found.conflicting, "cell %s and the home have different rows with the same key; make them equal, or give one of each pair another key", batch.Replica.Name)
 	case len(found.deleted) > 0:
 		return nil, newConflictError(found.deleted, "cell %s has rows with keys that the home has deleted; insert them on the home, or delete them on that cell", batch.Replica.Name)
+	case len(found.merged) > 0 && slices.Contains(batch.formerHomeNames, table.replica.Name):
+		// The home's log lacks the deletions from before it became the home.
+		return nil, newConflictError(found.merged, "cell %s has rows from before a change of the home, which the home lacks and may have deleted; delete them on that cell, or insert them on the home", batch.Replica.Name)
 	}
 	if err := batch.replaceMigratedRows(ctx, table, found.replaced); err != nil {
 		return nil, err

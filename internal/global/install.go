@@ -71,8 +71,10 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 	installed, err := pgx.CollectRows(rows, pgx.RowToStructByPos[installedTrigger])
 	var definitions map[uint32]definition
 	var hasState bool
+	var formerNames []string
 	if err == nil {
-		err = conn.QueryRow(ctx, `SELECT json_object_agg(relation::oid, definition), EXISTS (TABLE cellshift.global_state) FROM cellshift.global_table`).Scan(&definitions, &hasState)
+		err = conn.QueryRow(ctx, `SELECT json_object_agg(relation::oid, definition), EXISTS (TABLE cellshift.global_state),
+			array_remove(array_agg(cellshift.quote_table(relation)), NULL) FROM cellshift.global_table`).Scan(&definitions, &hasState, &formerNames)
 	}
 	if err != nil {
 		return fmt.Errorf("read the installed global tables: %w", err)
@@ -95,10 +97,11 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 		}
 		application.firesOnGlobalDeletion = slices.ContainsFunc(ListTables(schema), application.hasDeletionTrigger)
 	}
-	fragments := pg.Operands{"home": pg.QuoteLiteral(home), "is_home": strconv.FormatBool(home == name),
+	fragments := pg.Operands{"home": pg.QuoteLiteral(home), "is_home": strconv.FormatBool(home == name), "former_names": pg.QuoteArray(formerNames),
 		"missing": pg.QuoteArray(sliceutil.Map(schema.Missing, tenancy.TableName.String)),
 		"names":   pg.QuoteArray(append(sliceutil.Map(schema.Missing, tenancy.TableName.Quote), sliceutil.Map(ListTables(schema), func(table *tenancy.Table) string { return table.Name.Quote() })...))}
-	err = fence.ExecuteDDL(ctx, conn, pg.FormatSQL(resetSQL+`INSERT INTO cellshift.global_state (home_cell, is_home) SELECT @home@, @is_home@ WHERE @home@ <> '' ON CONFLICT DO NOTHING`, fragments))
+	err = fence.ExecuteDDL(ctx, conn, pg.FormatSQL(resetSQL+`INSERT INTO cellshift.global_state (home_cell, is_home, former_home_tables)
+		SELECT @home@, @is_home@, @former_names@::text[] WHERE @home@ <> '' ON CONFLICT DO NOTHING`, fragments))
 	if err != nil {
 		return fmt.Errorf("record the home of the global tables: %w", err)
 	}

@@ -58,6 +58,8 @@ type batch struct {
 	// replicatedNames is cellshift.global_state.replicated_tables, and unpairedTables has the home's tables with such a name that are not in tables.
 	replicatedNames []string
 	unpairedTables  []*cellTable
+	// formerHomeNames is cellshift.global_state.former_home_tables.
+	formerHomeNames []string
 	report          report
 }
 
@@ -72,8 +74,9 @@ func (worker *replicator) synchronize(ctx context.Context) error {
 		current := &batch{replicator: worker}
 		var home string
 		err = worker.replica.QueryRow(ctx, `SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint, EXISTS (TABLE cellshift.open_migration),
-			coalesce((SELECT home_cell FROM cellshift.global_state WHERE NOT is_home), ''), (SELECT replicated_tables FROM cellshift.global_state)`).
-			Scan(&startTime, &current.isMigrationOpen, &home, &current.replicatedNames)
+			coalesce((SELECT home_cell FROM cellshift.global_state WHERE NOT is_home), ''), (SELECT replicated_tables FROM cellshift.global_state),
+			(SELECT former_home_tables FROM cellshift.global_state)`).
+			Scan(&startTime, &current.isMigrationOpen, &home, &current.replicatedNames, &current.formerHomeNames)
 		if err == nil && home != string(worker.Home.Name) {
 			err = fmt.Errorf("the controllers have not made cell %s a replica of cell %s yet", worker.Replica.Name, worker.Home.Name)
 		}
@@ -273,7 +276,8 @@ func (batch *batch) recordPosition(ctx context.Context) error {
 		if current.needsComparison {
 			statements.Queue(`UPDATE cellshift.global_table SET signature = $2, home_id = $3, prefers_home = false, is_created = false WHERE relation = $1::oid`,
 				current.replica.OID, current.getSignature(), current.home.ID)
-			statements.Queue(`UPDATE cellshift.global_state SET replicated_tables = replicated_tables || $1::text WHERE $1 <> ALL (replicated_tables)
+			statements.Queue(`UPDATE cellshift.global_state SET replicated_tables = replicated_tables || $1::text, former_home_tables = array_remove(former_home_tables, $1)
+				WHERE $1 <> ALL (replicated_tables)
 				AND EXISTS (SELECT FROM cellshift.global_table WHERE relation = $2::oid)`, current.replica.Name, current.replica.OID)
 		}
 	}

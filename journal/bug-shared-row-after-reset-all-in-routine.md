@@ -1,0 +1,11 @@
+# A shared row that follows `RESET ALL` inside a routine stays on the source (open)
+
+**Found by** the independent check of clients' histories.
+
+**Symptom.** A routed function or `DO` block ran `RESET ALL` and inserted a `shared` row. Nothing referenced the row, and the cutover left it behind.
+
+**Cause.** The creator is read from a setting, which a router assigns again only between statements. The transaction wrote no owned row, so no lock names its tenant either.
+
+**Why it is not fixed.** No setting outlasts `RESET ALL`. An advisory lock for the tenant would, but every routed transaction would have to take it. A router could instead repeat `check_owner` before each autocommit, at the cost of a further statement. Neither has been built.
+
+**Test.** `sharing/shared-row-after-reset-all-in-routine-stays-behind.sh` is expected to fail.
