@@ -23,6 +23,8 @@
 
 **A parameter of an extension in another kind of index,** or in a predicate, had no lookup to show it (`hash-index-entry-depends-on-parameter-of-extension`). SQL cannot read an index's entry for a given row, and refusing every function that calls an extension would refuse the usual trigram index on `unaccent`. So the parameters of each extension whose function or operator the source names are now varied too: both Booleans, four labels of an enum, and the least and greatest number. They appear in `pg_settings` only once a call has loaded the library, which costs one more evaluation and transaction for each batch of such an index.
 
+**That fix exposed an older fault.** The B-tree of `index-entry-depends-on-parameter-of-extension` now took the lookup for known dependencies, and that script failed. That lookup accepted a row if the scan for any value of the batch had returned it. So an index on the hour, written in another time zone, passed. It now compares each location together with its value (`entry with another row's value` in `TestIndexesThatDependOnSettings`).
+
 **What remains.** A dependency that is in neither the variants nor the patterns, in a predicate, in another kind of index, or with a value of 100 entries or more: an extension's string parameter, or a lookup by name (`hash-index-entry-depends-on-lookup-by-name`, an expected failure). No list of them is complete.
 
 **Test.** `index-entry-of-rare-row-uses-owner-settings.sh` and `index-entry-of-late-row-uses-owner-settings.sh` in `test/bugs/documented`; `TestIndexesThatDependOnSettings`.

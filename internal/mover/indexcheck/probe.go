@@ -180,7 +180,8 @@ func (probe indexProbe) lookUpRows(ctx context.Context, isNull []bool, isPresume
 			computedColumns = append(computedColumns, column)
 		}
 	}
-	maxEntryCount, resultSQL := probe.checker.maxEntryCount, `SELECT NOT EXISTS (SELECT location FROM cellshift_row EXCEPT (SELECT found.ctid FROM (SELECT DISTINCT @columns@ FROM cellshift_row) entry,
+	// A location counts only under its row's own value, since a wrong entry can have the value of another row.
+	maxEntryCount, resultSQL := probe.checker.maxEntryCount, `SELECT NOT EXISTS (SELECT location, @columns@ FROM cellshift_row EXCEPT (SELECT found.ctid, @columns@ FROM (SELECT DISTINCT @columns@ FROM cellshift_row) entry,
 		LATERAL (SELECT ctid FROM ONLY @table@ WHERE @predicate@ AND @matches@ OFFSET 0) found LIMIT NULLIF(@max_entry_count@, 0)));`
 	if isPresumed { // A group has one binary value, because = can be stricter than the equality of its type.
 		maxEntryCount, resultSQL = frequentEntryCount, `SELECT NOT EXISTS (SELECT FROM (SELECT @columns@, pg_catalog.array_agg(location) AS cellshift_locations

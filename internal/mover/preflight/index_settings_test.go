@@ -8,6 +8,7 @@ func TestIndexesThatDependOnSettings(t *testing.T) {
 		CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1::date; END';
 		CREATE FUNCTION get_words(text) RETURNS tsvector LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN to_tsvector($1); END';
 		CREATE FUNCTION get_minute(timestamptz) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN extract(minute FROM $1); END';
+		CREATE FUNCTION get_hour(timestamptz) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN extract(hour FROM $1); END';
 		CREATE FUNCTION get_region() RETURNS text LANGUAGE sql STABLE RETURN current_setting('app.region', true);
 		CREATE FUNCTION get_label(text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.get_region() || $1; END';
 		CREATE EXTENSION pg_trgm; SELECT FROM show_limit();
@@ -28,6 +29,7 @@ func TestIndexesThatDependOnSettings(t *testing.T) {
 		"custom parameter of the caller":   {regionIndexDDL + "ALTER FUNCTION get_label SET app.region = 'eu'", "UTC", nil},
 		"custom parameter of the database": {regionIndexDDL + "DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET app.region = eu', current_database()); END $$", "UTC", nil},
 		"custom parameter in a predicate":  {"CREATE INDEX ON items (id) WHERE get_label(title) IS NOT NULL", "UTC", []string{"depends on app.region"}},
+		"entry with another row's value":   {"CREATE INDEX ON items (get_hour(created_at))", "Asia/Tokyo", []string{"depends on TimeZone"}},
 		"fractional offset":                {"CREATE INDEX ON items (get_minute(created_at))", "Asia/Kolkata", []string{"depends on TimeZone"}},
 		"collation of the index":           {`CREATE INDEX ON items (org, coalesce(get_label(title), '') COLLATE "POSIX")`, "UTC", []string{"depends on app.region"}},
 		"independent inverted index":       {"CREATE INDEX ON items USING gin (get_words(title)); ALTER FUNCTION get_words SET default_text_search_config = english", "UTC", nil},
