@@ -48,13 +48,13 @@ func (a *attacher) attachBackend(info *sqlscan.Statement) error {
 	if a.route != nil {
 		// The opening of the backend can have found a later route.
 		a.minimumEpoch = a.transaction.tenant.GetRoute().GetMinimumEpoch(a.group.Address.Name)
-		if a.wait.cell != "" {
+		if a.wait.hasHint(a.transaction.tenant) {
 			a.minimumEpoch = max(a.minimumEpoch, a.wait.hintEpoch)
 		}
 	}
 	sessionTenant, exists := a.backend.TakeSessionTenant()
 	a.transaction.guard = guardState{sessionTenant: sessionTenant, hidesOtherTenant: exists && (a.transaction.tenant == nil || sessionTenant != a.transaction.tenant.Key)}
-	if err := a.confirmNewOwner(); err != nil {
+	if err := a.confirmNewOwner(info); err != nil {
 		return err
 	}
 	a.transaction.adoptAdmission(a.backend)
@@ -107,11 +107,14 @@ func (e *exchange) closeAtDeadline(backend *pool.Backend, isEnabled bool) (stop 
 
 // confirmNewOwner sends the guard alone to a cell that a waiting request has followed its tenant to, within the request's
 // remaining wait. Had the statement been sent too, a cell that hangs before its activation would leave the outcome unknown.
-func (a *attacher) confirmNewOwner() error {
-	if !a.wait.isCutover || a.route == nil || a.group.Address.Name == a.wait.firstCell || a.standby != nil || !a.round.isReplayable || a.transaction.isStarted {
+// Without the controllers it also precedes a transaction block that can reach LOCK before its guard, whose refusal could then not be followed.
+func (a *attacher) confirmNewOwner(info *sqlscan.Statement) error {
+	t := &a.transaction
+	hasFollowedTenant := a.wait.isCutover && a.group.Address.Name != a.wait.firstCell
+	mayLockStaleCell := t.isExplicit && info != nil && (info.Kind == sqlscan.KindLock || info.Kind == sqlscan.KindSetup) && !a.router.routes.IsCurrent()
+	if !hasFollowedTenant && !mayLockStaleCell || a.route == nil || a.standby != nil || !a.round.isReplayable || t.isStarted {
 		return nil
 	}
-	t := &a.transaction
 	isExplicit := t.isExplicit
 	stopTimeout := a.closeAtDeadline(a.backend, true)
 	readGuard{a.exchange}.sendGuard(guardForm{}, true)
@@ -294,7 +297,7 @@ func (a *attacher) selectGroup() (*pool.Group, *routes.Route, error) {
 	}
 	route := t.tenant.GetRoute()
 	name := route.Cell
-	if a.wait.cell != "" {
+	if a.wait.hasHint(t.tenant) {
 		name = a.wait.cell
 	}
 	address := a.router.routes.GetCell(name)

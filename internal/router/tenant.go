@@ -163,7 +163,7 @@ func (s *tenantSelector) changeTenant(change tenantChange) error {
 		if err := s.state.leaveBackend(); err != nil {
 			return err
 		}
-		t.tenant, t.tenantSpellings, t.guard, s.round.isGuarded, s.wait.cell = tenant, nil, guardState{}, false, ""
+		t.tenant, t.tenantSpellings, t.guard, s.round.isGuarded = tenant, nil, guardState{}, false
 	}
 	t.namedTenant = tenant
 	if !change.isLocal {

@@ -44,8 +44,9 @@ type waitState struct {
 	inherited  time.Duration
 	retryCount int
 	lastRetry  retry
-	// cell, if not empty, is an owner that a refusal named.
-	cell domain.CellName
+	// cell, if not empty, is the owner of hintTenant that a refusal named.
+	cell       domain.CellName
+	hintTenant *routes.Tenant
 	// hintEpoch is the epoch of that refusal.
 	hintEpoch domain.Epoch
 	// firstCell is the one that the route named when the request began to wait.
@@ -64,6 +65,11 @@ type waitState struct {
 }
 
 func (w *waitState) hasWaited() bool { return !w.start.IsZero() }
+
+// hasHint reports whether cell applies to tenant. Each attempt repeats the request's changes of tenant.
+func (w *waitState) hasHint(tenant *routes.Tenant) bool {
+	return w.cell != "" && w.hintTenant == tenant
+}
 
 func (w *waitState) recordRefusedBackend() {
 	if w.refusedBackendCount == 0 {
@@ -200,7 +206,7 @@ func (w *waitState) selectNextCell(failed retry) time.Duration {
 	// The routed cell is still importing if a committed attempt was voided, and its source then serves the tenant.
 	mayBeVoided := refusal.State == fence.StateImporting && refusal.Tenant == failed.tenant.Key && !wasHinted && elapsed > refreshDelay
 	if (failed.hasTenantLeft || mayBeVoided) && refusal.Owner != failed.cell && w.router.routes.GetCell(refusal.Owner) != nil {
-		w.cell, w.hintEpoch = refusal.Owner, refusal.Epoch
+		w.cell, w.hintTenant, w.hintEpoch = refusal.Owner, failed.tenant, refusal.Epoch
 		if refusal.State == fence.StateForeign {
 			// That epoch can be a route's, which the owner need not have yet.
 			w.hintEpoch = 0
