@@ -21,6 +21,8 @@ var errTypesUnknown = errors.New("the router cannot read the user-defined types 
 type typeTranslator struct {
 	attachment *attachment
 	shown      map[domain.CellName]*shownNumbers
+	// describedGroups has a group for each cell whose tables the client has seen in a description, in that order.
+	describedGroups []*pool.Group
 	// transactionCount counts the session's finished transactions.
 	transactionCount uint32
 	// showsCellOIDs disables the translation.
@@ -200,6 +202,7 @@ func (t *typeTranslator) translateDescription(description wire.Message) {
 	for _, field := range description.IterateTypes() {
 		t.translateField(field)
 	}
+	t.translateTables(description)
 }
 
 // translateField rewrites the OID at the start of data, and returns its original value.

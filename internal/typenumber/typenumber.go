@@ -27,6 +27,9 @@ const (
 // Number is an OID as clients see it.
 type Number uint32
 
+// DeriveNumber maps hash into the range of IsDerived.
+func DeriveNumber(hash uint32) Number { return Number(firstTypeNumber + hash%firstTypeNumber) }
+
 // IsDerived reports whether n is in the range of the numbers that derive from names.
 func (n Number) IsDerived() bool { return n/firstTypeNumber == 1 }
 
@@ -88,7 +91,7 @@ func (c Catalog) AssignNumbers(overrides Overrides) map[uint32]Number {
 func (d Definition) selectNumber(overrides Overrides, isUsed map[Number]bool) Number {
 	number := overrides[d.key]
 	for digest := sha256.Sum256([]byte(d.keyText)); number == 0 || isUsed[number]; digest = sha256.Sum256(digest[:]) {
-		number = Number(firstTypeNumber + binary.BigEndian.Uint32(digest[:])%firstTypeNumber)
+		number = DeriveNumber(binary.BigEndian.Uint32(digest[:]))
 	}
 	return number
 }

@@ -118,11 +118,12 @@ func (c *TypeCatalog) updateSnapshot(digest string) error {
 	if previous := c.snapshot.Load(); previous != nil && previous.digest == digest {
 		return nil
 	}
-	rows, err := c.group.QueryPrimary("SET LOCAL search_path = pg_catalog; " + typenumber.CatalogSQL)
+	rows, err := c.group.QueryPrimary("SET LOCAL search_path = pg_catalog; " + typenumber.CatalogSQL + "; " + tableLayoutsSQL)
 	if err != nil {
 		return err
 	}
-	sample := typeSample{Catalog: typenumber.ParseCatalog(rows), digest: digest, readTime: time.Now()}
+	typeRows, tableLayouts := cutTableLayouts(rows)
+	sample := typeSample{Catalog: typenumber.ParseCatalog(typeRows), digest: digest, readTime: time.Now(), tableLayouts: tableLayouts}
 	if previous := c.GetSnapshot(); previous != nil {
 		sample.provisionalOverrides = typenumber.Overrides{}
 		maps.Copy(sample.provisionalOverrides, previous.provisionalOverrides)
@@ -135,8 +136,9 @@ func (c *TypeCatalog) updateSnapshot(digest string) error {
 // typeSample is one read of a cell's types.
 type typeSample struct {
 	typenumber.Catalog
-	digest   string
-	readTime time.Time
+	digest       string
+	readTime     time.Time
+	tableLayouts map[uint32]TableLayout
 	// provisionalOverrides are for the renames that this router has seen. They apply until the coordinator has sampled the cell after readTime.
 	provisionalOverrides typenumber.Overrides
 }

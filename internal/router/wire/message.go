@@ -151,6 +151,17 @@ func (m Message) IterateTypes() iter.Seq2[[]byte, []byte] {
 	}
 }
 
+// IterateTables yields the four bytes of the table OID of each entry of a RowDescription. The OID can be changed in the message.
+func (m Message) IterateTables() iter.Seq[[]byte] {
+	return func(yield func(tableOID []byte) bool) {
+		for _, attributes := range m.iterateAttributes() {
+			if !yield(attributes[:4]) {
+				return
+			}
+		}
+	}
+}
+
 // Field is an entry of a RowDescription. TableOID is 0 for a computed column.
 type Field struct {
 	Name              []byte

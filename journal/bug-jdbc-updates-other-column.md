@@ -1,0 +1,17 @@
+# JDBC's updatable result set wrote another column after a move
+
+**Found by** the independent check of the clients.
+
+**Symptom.** `credit_limit = 5000` was acknowledged, and stored in `balance`.
+
+**Cause.** A description has the cell's table OID and column number. JDBC caches the column's name by that pair for its connection, and builds its `UPDATE` from it. The table had one OID on both cells, and a dropped column only on the source.
+
+**Fix.** With a cell's types, a router reads each table's name and dropped columns. If an OID differs in those on a cell that the session has used earlier, the session gets a number instead, in descriptions and in catalog queries.
+
+**Rejected by reasoning.** A number for every table, or for every OID that two cells share, would break clients that pass the OID to a query which the router does not translate. Remembering each session's columns costs too much memory.
+
+**Cost,** not measured. A change of a cell's types also scans `pg_attribute`. In such a conflict, the number is no valid OID outside catalog queries.
+
+**Not fixed** (`clients/jdbc-prepared-statement-has-other-column-name`). JDBC does not describe a server-side statement again. If it first looks up that statement's columns after the move, it asks the target about the source's OID and column numbers. A fix would have to translate column numbers inside arbitrary catalog queries, or fail the prepared statements of every driver with 0A000 after a move. Neither was built.
+
+**Test.** `clients/jdbc-updates-other-column-after-move`.
