@@ -8,3 +8,4 @@
 - Cost: after a plain restart too, new references to global rows fail with 40001 while the home or all movers are down, or a conflict stops the replica.
 - Rejected: the timeline instead of the start time. It spares a restart, but misses files that are restored in place.
 - Regression, found by a tester: a foreign key without an action paid that cost too, although no deletion can remove its row. Only `CASCADE` and `SET NULL` now wait (`operator/restart-of-stopped-replica-refuses-references`).
+- Open: those two still wait after a plain restart (`operator/restarted-replica-refuses-cascading-references`, an expected failure). By reasoning, a restart equals a restore of the files, so only the home can clear the flag. A controller could compare the replica with the home's record when only the movers are down. That was not built: an error in it would lose rows, to spare a refusal.

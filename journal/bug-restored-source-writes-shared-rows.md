@@ -18,10 +18,10 @@ The search now keeps only the keys that the owner has (`restored-source-deletes-
 
 **The fallback was to fence nothing.** A slow search, an unreachable owner, remapped IDs, or a tie to a neighbour's row left every shared row writable, because the fence had no state for a row that is refused but never purged.
 `cellshift.departed_row` is that state. Only the triggers' lookup and the contention check read it, so a purge cannot see those rows. The local search now always commits: its rows go to that table unless the owner has answered and nothing is contended.
-The table also gets the rows that the owner assigns to the tenant, and that the backup does not reference. A flag in `row_assignment` was rejected by reading: each of its readers in the mover would have needed a filter.
+The table also gets the rows that the tenant has on the owner, and that the backup does not assign, also for a backup during the move. Reading only the owner's assignments missed them after a purge, so its references count too. A flag in `row_assignment` was rejected by reading: each of its readers in the mover would have needed a filter.
 
-**Its cost.** The search may take 5 minutes instead of 5 s, during which the cell serves nobody. Without the owner's answer, a row that never moved is read-only too, until an administrator releases it. Each lookup of a shared row during a move has one more query, on a table that is usually empty.
+**Its cost.** The search may take 5 minutes instead of 5 s, during which the cell serves nobody. Without the owner's answer, a row that never moved is read-only too, as is a resident's row whose key the tenant has created on the owner, until an administrator releases it. Each lookup of a shared row during a move has one more query, on a table that is usually empty.
 
-**Not fixed,** and not attempted. The search fails on an older schema, and omits a tenant that is exporting or unregistered in the backup, and a restore with memory. A row that the backup does not tie to the tenant is found only while the owner answers and still has its assignments. A change of a table's key does not convert the entries.
+**Not fixed,** and not attempted. The search fails on an older schema, and omits a tenant that is unregistered in the backup, and a restore with memory. A row that the backup does not tie to the tenant is found only while the owner answers (`restored-source-without-owner-writes-later-shared-row.sh`, an expected failure). Nothing on the source tells that row from a resident's, so the alternatives are to stop the cell, or all its shared rows, until the owner returns; `restored-source-waits-for-hung-owner.sh` forbids the first. A change of a table's key does not convert the entries.
 
-**Tests,** under test/bugs/operator: `restored-source-accepts-write-of-moved-shared-row.sh`, `restored-source-keeps-contended-shared-row-writable.sh`, `restored-source-fences-shared-rows-without-assignment.sh` and `restored-source-fences-shared-row-without-owner.sh`.
+**Tests,** under test/bugs/operator: `restored-source-accepts-write-of-moved-shared-row.sh`, `restored-source-keeps-contended-shared-row-writable.sh`, `restored-source-fences-shared-rows-without-assignment.sh`, `restored-source-writes-shared-row-referenced-after-backup.sh`, `source-restored-to-export-writes-later-shared-row.sh` and `restored-source-fences-shared-row-without-owner.sh`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -16,7 +17,7 @@ import (
 
 var errRebuildRemapped = errors.New("the tenant's IDs differ on its owner")
 
-// Rebuild fences, before a forced seal, the shared rows that an active tenant has taken away from a restored cell.
+// Rebuild fences, before a forced seal, the shared rows that a tenant has taken away from a restored cell.
 // No application may write that cell meanwhile.
 type Rebuild struct {
 	Assigner
@@ -37,30 +38,26 @@ type RebuildOutcome struct {
 
 // FenceRows assigns the shared rows that the tenant references on conn, and that its owner has, in one transaction. A purge deletes
 // assigned rows, so after any contention, or without the owner's answer, they are recorded in cellshift.departed_row instead.
+// An exporting tenant keeps the assignments of its move.
 func (rebuild Rebuild) FenceRows(ctx context.Context, conn *pgx.Conn) (outcome RebuildOutcome, err error) {
 	tenant := pg.QuoteLiteral(rebuild.Tenant)
 	err = rebuild.runTransaction(ctx, conn, "DELETE FROM cellshift.departed_row WHERE tenant = "+tenant, func(state fence.State, _ [][][]byte) error {
-		if state != fence.StateActive {
-			return errExporting
-		}
-		if err := rebuild.assignReferencedRows(ctx, conn); err != nil {
-			return err
+		isActive := state == fence.StateActive
+		if isActive {
+			if err := rebuild.assignReferencedRows(ctx, conn); err != nil {
+				return err
+			}
 		}
 		if err := executeSQL(ctx, conn, fmt.Sprintf("SET LOCAL idle_in_transaction_session_timeout = %d", (rebuild.OwnerTimeout+2*time.Second).Milliseconds())); err != nil {
 			return err
 		}
 		// A failure on conn aborts its transaction, and so also fails the next statement.
 		outcome.OwnerError = rebuild.UseOwner(ctx, func(ownerContext context.Context, owner *pgx.Conn) error {
-			return rebuild.compareWithOwner(ctx, ownerContext, conn, owner)
+			return rebuild.compareWithOwner(ctx, ownerContext, conn, owner, isActive)
 		})
-		isContended, err := rebuild.hasContention(ctx, conn)
-		if err != nil {
-			return errors.Join(outcome.OwnerError, err)
-		}
-		if isContended || outcome.OwnerError != nil {
-			if _, err := rebuild.countRows(ctx, conn, `WITH released AS (DELETE FROM cellshift.row_assignment WHERE tenant = `+tenant+` RETURNING key, cellshift.find_table(relation) AS root, tenant)
-				INSERT INTO cellshift.departed_row SELECT * FROM released WHERE root IS NOT NULL ON CONFLICT DO NOTHING`); err != nil {
-				return err
+		if isActive {
+			if err := rebuild.withdrawUnsafeAssignments(ctx, conn, outcome.OwnerError == nil); err != nil {
+				return errors.Join(outcome.OwnerError, err)
 			}
 		}
 		return conn.QueryRow(ctx, "SELECT count(*) FROM cellshift.departed_row WHERE tenant = "+tenant, pgx.QueryExecModeExec).Scan(&outcome.DepartedRowCount)
@@ -95,20 +92,29 @@ func (rebuild Rebuild) assignReferencedRows(ctx context.Context, conn *pgx.Conn)
 	return nil
 }
 
-// hasContention reports whether a reference ties an assigned row to a row of another tenant, or of none.
-func (rebuild Rebuild) hasContention(ctx context.Context, conn *pgx.Conn) (bool, error) {
+// withdrawUnsafeAssignments moves all of the tenant's assignments to cellshift.departed_row, unless isConfirmed,
+// and no reference ties one of their rows to a row of another tenant, or of none.
+func (rebuild Rebuild) withdrawUnsafeAssignments(ctx context.Context, conn *pgx.Conn, isConfirmed bool) error {
 	_, sharedQueries, checkQueries := rebuild.listScanQueries()
-	for _, query := range slices.Concat(checkQueries, sharedQueries) {
-		if rowCount, err := rebuild.countRows(ctx, conn, query.sql); err != nil || rowCount > 0 {
-			return rowCount > 0, err
+	isSafe := isConfirmed
+	for queries := slices.Concat(checkQueries, sharedQueries); isSafe && len(queries) > 0; queries = queries[1:] {
+		rowCount, err := rebuild.countRows(ctx, conn, queries[0].sql)
+		if err != nil {
+			return err
 		}
+		isSafe = rowCount == 0
 	}
-	return false, nil
+	if isSafe {
+		return nil
+	}
+	_, err := rebuild.countRows(ctx, conn, fmt.Sprintf(`WITH released AS (DELETE FROM cellshift.row_assignment WHERE tenant = %s RETURNING key, cellshift.find_table(relation) AS root, tenant)
+		INSERT INTO cellshift.departed_row SELECT * FROM released WHERE root IS NOT NULL ON CONFLICT DO NOTHING`, pg.QuoteLiteral(rebuild.Tenant)))
+	return err
 }
 
-// compareWithOwner deletes the assignments of the rows that owner lacks: the tenant can have stopped referencing them before its move, so conn
-// has their only copy. It records as departed the other rows of conn that owner assigns to the tenant, which has begun to reference them since.
-func (rebuild Rebuild) compareWithOwner(ctx, ownerContext context.Context, conn, owner *pgx.Conn) error {
+// compareWithOwner records as departed the unassigned rows of conn that the tenant has on owner: it has begun to reference them since the backup.
+// With releasesRows, it deletes the assignments of the rows that owner lacks: the tenant can have stopped referencing them, so conn has their only copy.
+func (rebuild Rebuild) compareWithOwner(ctx, ownerContext context.Context, conn, owner *pgx.Conn, releasesRows bool) error {
 	tenant := pg.QuoteLiteral(rebuild.Tenant)
 	if tag, err := owner.Exec(ownerContext, "SELECT FROM cellshift.key_mapping WHERE tenant = "+tenant); err != nil {
 		return fmt.Errorf("read the owner's cellshift.key_mapping: %w", err)
@@ -121,14 +127,21 @@ func (rebuild Rebuild) compareWithOwner(ctx, ownerContext context.Context, conn,
 		if err := conn.QueryRow(ctx, "SELECT array_agg(key::text) "+fromSQL, pgx.QueryExecModeExec).Scan(&keys); err != nil {
 			return err
 		}
-		// The owner's assignment proves that a row has moved, also after the row's deletion.
-		if err := owner.QueryRow(ownerContext, pg.FormatSQL(`WITH cellshift_referenced AS MATERIALIZED (@keys@) SELECT
-			(SELECT array_agg(named.key::text) FROM (TABLE cellshift_referenced EXCEPT SELECT key @assignments@) AS named WHERE NOT EXISTS (SELECT FROM @table@ AS moved WHERE @match@) OR @is_unclaimed@),
-			(SELECT array_agg(named.key::text) FROM (SELECT key @assignments@ EXCEPT TABLE cellshift_referenced) AS named)`, pg.Operands{
-			"keys": GetKeysQuery(keys), "assignments": fromSQL, "table": table.GetRelation(),
-			"match": table.GetAssignmentKeyMatch("moved", "named.key"), "is_unclaimed": rebuild.getUnclaimedPredicate(table),
+		// The owner's assignment proves that a row has moved, also after the row's deletion. A key that the tenant does not name can be a resident's.
+		ownQuery, isUnclaimed := rebuild.getOwnReferencesQuery(table), `named.key COLLATE "C" NOT IN (TABLE cellshift_own)`
+		if ownQuery == "" {
+			ownQuery, isUnclaimed = GetKeysQuery(nil), "false"
+		}
+		if err := owner.QueryRow(ownerContext, pg.FormatSQL(`WITH cellshift_restored AS MATERIALIZED (@keys@), cellshift_own AS MATERIALIZED (@own@) SELECT
+			(SELECT array_agg(named.key::text) FROM (TABLE cellshift_restored EXCEPT SELECT key @assignments@) AS named WHERE NOT EXISTS (SELECT FROM @table@ AS moved WHERE @match@) OR @is_unclaimed@),
+			(SELECT array_agg(named.key::text) FROM (SELECT key @assignments@ UNION ALL TABLE cellshift_own EXCEPT TABLE cellshift_restored) AS named)`, pg.Operands{
+			"keys": GetKeysQuery(keys), "own": ownQuery, "assignments": fromSQL, "table": table.GetRelation(),
+			"match": table.GetAssignmentKeyMatch("moved", "named.key"), "is_unclaimed": isUnclaimed,
 		}), pgx.QueryExecModeExec).Scan(&missingKeys, &laterKeys); err != nil {
 			return fmt.Errorf("look up the owner's rows of %s: %w", table.Name, err)
+		}
+		if !releasesRows {
+			missingKeys = nil
 		}
 		if _, err := rebuild.countRows(ctx, conn, fmt.Sprintf("DELETE %s AND key IN (%s); INSERT INTO cellshift.departed_row SELECT %s, %d::oid, %s %s ON CONFLICT DO NOTHING",
 			fromSQL, GetKeysQuery(missingKeys), table.GetAssignmentKey(parentAlias), table.OID, tenant, selectRows(table, matchKeys(table, laterKeys), parentAlias))); err != nil {
@@ -138,18 +151,15 @@ func (rebuild Rebuild) compareWithOwner(ctx, ownerContext context.Context, conn,
 	return nil
 }
 
-// getUnclaimedPredicate is true if named.key is not referenced by the tenant's own rows, and so can be a resident's.
-// It is false for a table that only other shared rows lead to.
-func (assigner Assigner) getUnclaimedPredicate(table *tenancy.Table) string {
+// getOwnReferencesQuery returns a query for the unassigned keys of table that the tenant's own rows name.
+// It is empty for a table that only other shared rows lead to.
+func (assigner Assigner) getOwnReferencesQuery(table *tenancy.Table) string {
 	ownedQueries, _, _ := assigner.listScanQueries()
-	referencedSQL := ""
+	var terms []string
 	for _, query := range ownedQueries {
 		if query.table == table {
-			referencedSQL += ` UNION ALL SELECT key COLLATE "C" FROM (` + query.sql + ") AS referenced"
+			terms = append(terms, `SELECT key COLLATE "C" AS key FROM (`+query.sql+") AS referenced WHERE key IS NOT NULL")
 		}
 	}
-	if referencedSQL == "" {
-		return "false"
-	}
-	return `named.key COLLATE "C" NOT IN (SELECT key FROM (SELECT NULL::text[] AS key` + referencedSQL + ") AS claimed WHERE key IS NOT NULL)"
+	return strings.Join(terms, " UNION ALL ")
 }

@@ -56,8 +56,8 @@ func replaceDeadline(parent context.Context, timeout time.Duration) (context.Con
 
 // findRebuildSchema returns the cell's schema if a restore can have removed the assignments of row's tenant, and otherwise nil.
 func (f *Fleet) findRebuildSchema(ctx context.Context, s session, row fence.Status, owner domain.CellName) (*tenancy.Schema, error) {
-	if row.State != fence.StateActive || owner == "" {
-		return nil, nil // The move's preflight has assigned the rows of an exporting tenant, and without an owner no other cell writes them.
+	if !isOwning(row) || owner == "" {
+		return nil, nil // Without an owner, no other cell writes the tenant's rows.
 	}
 	// An unconfirmed server that shows a departed tenant accepts no application's write.
 	isUnconfirmed, err := fence.HasOutdatedConfirmation(ctx, s.Conn)
