@@ -70,12 +70,15 @@ func PrepareInstallation(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
-// saveTableNames records the names by which tenancy.LoadSchema follows a later rename.
+// saveTableNames records the names by which tenancy.LoadSchema follows a later rename. A table that has taken another's name inherits its rows' creators.
 func saveTableNames(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema) error {
 	values := formatList(schema.Tables, func(table *tenancy.Table) string {
 		return fmt.Sprintf("(%s, %s, '%d'::regclass)", pg.QuoteLiteral(table.Name.Schema), pg.QuoteLiteral(table.Name.Name), table.OID)
 	})
-	err := ExecuteDDL(ctx, conn, `DELETE FROM cellshift.classified_table WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) OR relation IN (`+tenancy.ReplacingTablesSQL+`);
+	err := ExecuteDDL(ctx, conn, `SELECT cellshift.inherit_creators(loaded.relation, saved.relation)
+		FROM (VALUES `+values+`) AS loaded(schema_name, table_name, relation) JOIN cellshift.classified_table AS saved USING (schema_name, table_name)
+		WHERE CASE WHEN loaded.relation <> saved.relation THEN loaded.relation::oid IN (`+tenancy.ReplacingTablesSQL+`) END;
+		DELETE FROM cellshift.classified_table WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) OR relation IN (`+tenancy.ReplacingTablesSQL+`);
 		INSERT INTO cellshift.classified_table (VALUES `+values+` EXCEPT TABLE cellshift.classified_table)
 		ON CONFLICT (schema_name, table_name) DO UPDATE SET relation = excluded.relation;
 		SELECT cellshift.save_column_names(`+quoteOIDs(listRelations(schema, func(*tenancy.Table) bool { return true }))+`)`)

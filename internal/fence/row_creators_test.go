@@ -75,3 +75,24 @@ func TestCheckOwnerLeavesTheCreatorToTheCommitDuringAFreeze(t *testing.T) {
 	require.NoError(t, frozen.Seal(f.ctx, "cell-2"))
 	f.requireRefusal(f.try(f.app, "COMMIT"), fence.StateSealed)
 }
+
+func TestRebuiltTableInheritsTheCreators(t *testing.T) {
+	t.Parallel()
+	const copySQL = "CREATE TABLE new_tag (LIKE tag INCLUDING ALL); INSERT INTO new_tag TABLE tag;"
+	for name, migration := range map[string]string{
+		"dropped": copySQL + "DROP TABLE tag; ALTER TABLE new_tag RENAME TO tag",
+		"renamed": copySQL + "ALTER TABLE tag RENAME TO old_tag; ALTER TABLE new_tag RENAME TO tag",
+		"filled under its name": `SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; ALTER TABLE tag RENAME TO old_tag;
+			CREATE TABLE tag (id int CONSTRAINT tag_id PRIMARY KEY); INSERT INTO tag TABLE old_tag; DROP TABLE old_tag`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, "CREATE TABLE tag (id int PRIMARY KEY)", "  tag: shared\n")
+			f.executeTransactions(checkTenant1+"INSERT INTO tag VALUES (1)", checkTenant2+"INSERT INTO tag VALUES (2)", migration)
+			f.install()
+			f.install()
+			require.Equal(t, "1:1 2:2", f.queryText(f.admin,
+				"SELECT coalesce(string_agg(concat(key[1], ':', tenant), ' ' ORDER BY key), '') FROM cellshift.row_creator WHERE relation = 'public.tag'::regclass"))
+		})
+	}
+}

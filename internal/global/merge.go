@@ -27,6 +27,9 @@ func (batch *batch) mergeRows(ctx context.Context, keys map[*table][]rowKey) err
 	}
 	for current, tableKeys := range keys {
 		if err := batch.insertOnHome(ctx, current, tableKeys, contexts[current.home.OID]); err != nil {
+			if !isRefusalOfRow(err) {
+				return fmt.Errorf("insert the rows of global table %s that only cell %s has on the home: %w", current.home.Name, batch.Replica.Name, err)
+			}
 			return fmt.Errorf("%w: the home cannot take the rows of global table %s that only cell %s has: %w", ErrConflict, current.home.Name, batch.Replica.Name, explainError(err))
 		}
 	}
@@ -50,6 +53,13 @@ func (batch *batch) mergeRows(ctx context.Context, keys map[*table][]rowKey) err
 		}
 	}
 	return nil
+}
+
+// isRefusalOfRow is false for an error that a repetition can avoid, such as that of an unconfirmed server, a lock timeout or a lost connection.
+func isRefusalOfRow(err error) bool {
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && !pgerrcode.IsTransactionRollback(serverError.Code) && !pgerrcode.IsOperatorIntervention(serverError.Code) &&
+		serverError.Code != pgerrcode.LockNotAvailable && serverError.Code != pgerrcode.AssertFailure
 }
 
 // insertOnHome fails if the home has gained one of keys since the comparison.

@@ -24,6 +24,7 @@ const (
 	maxTakeoverTimeout = time.Hour
 	minRetryDelay      = 100 * time.Millisecond
 	maxRetryDelay      = time.Second
+	maxConflictDelay   = time.Minute
 	// minLockTimeout is below the default deadlock_timeout, so that the replicator is rolled back instead of the application.
 	// The timeout doubles with each failure, until it exceeds the transactions that hold a row.
 	minLockTimeout = 700 * time.Millisecond
@@ -66,6 +67,8 @@ type replicator struct {
 	contexts map[uint32]pg.ExpressionContext
 	// mergedKeys has, by table, the keys of the replica's own rows that it has inserted on the home. It outlives the sessions.
 	mergedKeys map[string]map[rowKey]bool
+	// synchronizationStart is when the latest synchronization began.
+	synchronizationStart time.Time
 	// failureCount is the number of consecutive sessions without a synchronization.
 	failureCount int
 	// takeoverCount is the number of holders that this mover has terminated since it first read observedCycle.
@@ -85,7 +88,6 @@ type replicator struct {
 func Replicate(ctx context.Context, link Link) {
 	worker := &replicator{Link: link, mergedKeys: map[string]map[rowKey]bool{}}
 	for ctx.Err() == nil {
-		start := time.Now()
 		err := worker.runSessions(ctx)
 		if ctx.Err() != nil {
 			return
@@ -95,7 +97,7 @@ func Replicate(ctx context.Context, link Link) {
 		}
 		delay := backoff.GetDelay(minRetryDelay, maxRetryDelay, worker.failureCount)
 		if errors.Is(err, ErrConflict) {
-			delay = max(delay, 4*time.Since(start)) // Each attempt reads whole tables.
+			delay = max(delay, min(4*time.Since(worker.synchronizationStart), maxConflictDelay)) // Each attempt reads whole tables.
 		}
 		worker.failureCount++
 		_ = pg.Sleep(ctx, delay) // The loop's condition handles cancellation.
@@ -169,6 +171,7 @@ func (worker *replicator) followHome(ctx context.Context) (err error) {
 	defer pg.Close(worker.home)
 	return pg.RunOnPrimary(ctx, worker.Home.DSN, worker.home, func(ctx context.Context, _ pg.Identity) error {
 		for {
+			worker.synchronizationStart = time.Now()
 			if err := worker.synchronize(ctx); err != nil {
 				worker.hasFailedDeletion = worker.hasFailedDeletion || isTriggerError(err)
 				return errors.Join(err, worker.acknowledgeBlockingReinsertion(ctx, err))

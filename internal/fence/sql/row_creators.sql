@@ -92,6 +92,16 @@ BEGIN
     RETURN FOUND;
 END $$;
 
+-- Gives root the records of replaced_root, whose name it has taken, as in a migration that rebuilds a table. That migration's own insertions hide none of them.
+CREATE OR REPLACE FUNCTION cellshift.inherit_creators(root oid, replaced_root oid) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    DELETE FROM cellshift.row_creator WHERE relation = root AND coalesce(tenant, '') = ''
+        AND key IN (SELECT key FROM cellshift.row_creator WHERE relation = replaced_root);
+    INSERT INTO cellshift.row_creator (relation, key, tenant, created_at) SELECT root, key, tenant, created_at FROM cellshift.row_creator WHERE relation = replaced_root;
+    DELETE FROM cellshift.row_creator WHERE relation = replaced_root AND NOT EXISTS (SELECT FROM pg_class WHERE oid = replaced_root);
+END $$;
+
 -- record_written_tenant for each exporting tenant in owners, whose elements can be NULL.
 CREATE OR REPLACE FUNCTION cellshift.record_written_owners(owners text[]) RETURNS void
 LANGUAGE plpgsql AS $$
