@@ -6,7 +6,10 @@
 
 **Cause.** A description has the cell's table OID and column number. JDBC caches the column's name by that pair for its connection, and builds its `UPDATE` from it. The table had one OID on both cells, and a dropped column only on the source.
 
-**Fix.** With a cell's types, a router reads each table's name and dropped columns. If an OID differs in those on a cell that the session has used earlier, the session gets a number instead, in descriptions and in catalog queries.
+**Fix.** With a cell's types, a router reads the names of each table and its columns. If an OID differs in those on a cell that the session has used earlier, the session gets a number instead, in descriptions and in catalog queries.
+
+**The first version** compared only the numbers of dropped columns. The tester of this fix showed that it missed another order of columns, and a `DROP COLUMN` after the read, which changes no type.
+Names cover both, since the earlier list still has the dropped column. By reading, a conflict is still missed if the two lists were equal when they were read, and the cells have diverged without any change of a type or table since.
 
 **Rejected by reasoning.** A number for every table, or for every OID that two cells share, would break clients that pass the OID to a query which the router does not translate. Remembering each session's columns costs too much memory.
 
@@ -14,4 +17,4 @@
 
 **Not fixed** (`clients/jdbc-prepared-statement-has-other-column-name`). JDBC does not describe a server-side statement again. If it first looks up that statement's columns after the move, it asks the target about the source's OID and column numbers. A fix would have to translate column numbers inside arbitrary catalog queries, or fail the prepared statements of every driver with 0A000 after a move. Neither was built.
 
-**Test.** `clients/jdbc-updates-other-column-after-move`.
+**Tests.** `clients/jdbc-updates-other-column-…`.

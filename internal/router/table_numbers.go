@@ -30,10 +30,7 @@ func (t *typeTranslator) translateTables(description wire.Message) {
 			index, t.describedGroups = len(t.describedGroups), append(t.describedGroups, group)
 		}
 		layout := group.Types.FindTableLayout(oid)
-		if layout != 0 && slices.ContainsFunc(t.describedGroups[:index], func(earlier *pool.Group) bool {
-			earlierLayout := earlier.Types.FindTableLayout(oid)
-			return earlierLayout != 0 && earlierLayout != layout
-		}) {
+		if slices.ContainsFunc(t.describedGroups[:index], func(earlier *pool.Group) bool { return layout.ConflictsWith(earlier.Types.FindTableLayout(oid)) }) {
 			binary.BigEndian.PutUint32(field, uint32(t.assignTableNumber(oid)))
 		}
 	}

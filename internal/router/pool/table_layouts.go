@@ -3,12 +3,18 @@ package pool
 import "strconv"
 
 // tableLayoutsSQL returns the OID and the TableLayout of each table and view of the application. It needs pg_catalog as its search_path.
-const tableLayoutsSQL = `SELECT pg_class.oid, hashtextextended(concat(nspname, '.', relname, dropped_numbers), 0)
+const tableLayoutsSQL = `SELECT pg_class.oid, concat(nspname, '.', relname, chr(1), string_agg(attname || chr(1), '' ORDER BY attnum))
 	FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace AND pg_class.oid >= 16384 AND reltype <> 0 AND relpersistence <> 't'
-	LEFT JOIN (SELECT attrelid, array_agg(attnum ORDER BY attnum) FROM pg_attribute WHERE attisdropped GROUP BY attrelid) AS dropped (oid, dropped_numbers) ON dropped.oid = pg_class.oid`
+	JOIN pg_attribute ON attrelid = pg_class.oid AND attnum > 0 GROUP BY pg_class.oid, nspname, relname`
 
-// TableLayout is a hash of a table's name and of the numbers of its dropped columns. A column number has one meaning on cells with equal layouts.
-type TableLayout int64
+// TableLayout has the name of a table, and those of its columns in the order of their numbers, including dropped ones. It is empty for an unknown table.
+type TableLayout string
+
+// ConflictsWith reports whether the tables differ, or a column number that both have. One cell can lack the last columns during a migration.
+func (l TableLayout) ConflictsWith(other TableLayout) bool {
+	length := min(len(l), len(other))
+	return l[:length] != other[:length]
+}
 
 // cutTableLayouts separates the rows of tableLayoutsSQL, which have two columns, from those of typenumber.CatalogSQL.
 func cutTableLayouts(rows [][]string) (typeRows [][]string, layouts map[uint32]TableLayout) {
@@ -18,18 +24,16 @@ func cutTableLayouts(rows [][]string) (typeRows [][]string, layouts map[uint32]T
 			typeRows = append(typeRows, row)
 			continue
 		}
-		// The server prints both in decimal.
-		oid, _ := strconv.ParseUint(row[0], 10, 32)
-		layout, _ := strconv.ParseInt(row[1], 10, 64)
-		layouts[uint32(oid)] = TableLayout(layout)
+		oid, _ := strconv.ParseUint(row[0], 10, 32) // The server prints an oid in decimal.
+		layouts[uint32(oid)] = TableLayout(row[1])
 	}
 	return typeRows, layouts
 }
 
-// FindTableLayout returns 0 for an unknown table. The layouts are read whenever the types change.
+// FindTableLayout returns the layout as of the last change of the cell's types.
 func (c *TypeCatalog) FindTableLayout(oid uint32) TableLayout {
 	if snapshot := c.snapshot.Load(); snapshot != nil {
 		return snapshot.tableLayouts[oid]
 	}
-	return 0
+	return ""
 }
