@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../documented/helpers.bash"
 ruby -e 'require "logger"; require "active_record"; require "pg"' || exit
 recipe_file=$work_directory/with_tenant.rb
-sed -n '/^def with_tenant/,/^end/p' "$(dirname "$0")/../../../docs/applications.md" >"$recipe_file" || exit
+sed -n '/^module TenantConnection/,/^around_action/{/^around_action/!p}' "$(dirname "$0")/../../../docs/applications.md" >"$recipe_file" || exit
 start_cluster
 create_fixture
 register_cells
