@@ -8,8 +8,10 @@
 
 **Fix.** In a worker both are immediate. They take the same locks, only earlier.
 
+**A regression, fixed.** The first fix applied to every worker. Its tester showed that one of PostgreSQL 15, or with `run_as_owner`, can defer, and now stopped at a child before its parent (`subscription-that-can-defer-stops-at-child-before-parent.sh`). The fence now tests for the restriction itself, in a subtransaction for each such row.
+
 **Cost.** A worker's transaction with such a row delays an import, or the routing of a new tenant, until it ends.
 
-**What remains.** On a cell that a tenant has left, the immediate check refuses a child whose parent follows in the same transaction. It cannot tell that row from one of the departed tenant.
+**What remains.** On a cell that a tenant has left, a restricted worker's immediate check refuses a child whose parent follows in the same transaction. It cannot tell that row from one of the departed tenant.
 
 **Tests,** in test/bugs/replication: `subscription-stops-at-deferred-check.sh`, and the expected failure `subscription-stops-at-child-before-parent.sh`.

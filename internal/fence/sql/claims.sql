@@ -212,11 +212,27 @@ EXCEPTION WHEN lock_not_available THEN
         USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', HINT = 'Retry the transaction.';
 END $$;
 
+-- True in a subscription's worker that is in a security-restricted operation, and so cannot queue a deferred trigger.
+-- That depends on the server's version, run_as_owner and the table's owner. DEALLOCATE has the same restriction.
+CREATE OR REPLACE FUNCTION cellshift.is_restricted_worker() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT cellshift.can_defer_triggers() THEN
+        BEGIN
+            DEALLOCATE cellshift_absent_statement;
+        EXCEPTION
+            WHEN insufficient_privilege THEN RETURN true;
+            WHEN invalid_sql_statement_name THEN NULL;
+        END;
+    END IF;
+    RETURN false;
+END $$;
+
 -- Under SET CONSTRAINTS ALL IMMEDIATE, exclude_claims would run at once, and its lock would stop every import until the transaction ends.
 CREATE OR REPLACE FUNCTION cellshift.defer_orphan_check() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NOT cellshift.can_defer_triggers() THEN
+    IF cellshift.is_restricted_worker() THEN
         SET CONSTRAINTS cellshift.check_orphan IMMEDIATE;
     ELSIF NOT NEW.needs_parent THEN
         SET CONSTRAINTS cellshift.check_orphan DEFERRED;

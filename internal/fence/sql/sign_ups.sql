@@ -45,7 +45,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.queue_sign_up_check(tenant_key text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NOT cellshift.can_defer_triggers() THEN
+    IF cellshift.is_restricted_worker() THEN
         SET CONSTRAINTS cellshift.check_sign_up IMMEDIATE;
     END IF;
     INSERT INTO cellshift.pending_sign_up VALUES (tenant_key);
