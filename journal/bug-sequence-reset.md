@@ -49,6 +49,10 @@ The upgrade locks each table with a sequence briefly. A reset still uses up a sh
 
 **Rejected by reasoning.** Letting any sequence in the column's default inherit the share: one that supplies other tables too would enter another cell's range of those. A new sequence without `OWNED BY` therefore stays unchecked until the next grant (`clients/new-sequence-without-owner-issues-other-cells-ids.sh`).
 
+**What the tester of this fix found.** Both are open, and only reasoned; `RESTART` has the same two limits.
+A transaction that starts the new sequence in another cell's higher share, and inserts, fails at each attempt, since no controller sees its sequence (`operator/identity-conversion-with-insert-always-fails.sh`). It got the other cell's ID before. The hint now says to commit first.
+A cell learns of another's newest share only at its next check, and admits a position in it until then (`operator/identity-conversion-enters-newest-share-of-other-cell.sh`). Refusing every higher position would fail each conversion that starts above all shares.
+
 **Cost.** One call of the trigger function for each of a mover's insert statements, not measured. Until the next grant, each insert into a table with a renamed or recreated sequence runs a few catalog queries.
 
 **Tests.** Under test/bugs/clients: `sequence-reset-*.sh`, `insert-after-own-sequence-restart-gets-other-cells-id.sh`, and the expected failure `nextval-after-sequence-reset-returns-other-cells-id.sh`.

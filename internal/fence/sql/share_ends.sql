@@ -74,7 +74,7 @@ CREATE OR REPLACE FUNCTION cellshift.raise_exceeded_share(sequence_oid oid) RETU
 LANGUAGE plpgsql AS $$
 BEGIN
     RAISE EXCEPTION 'sequence % is past the end of this cell''s share, so another cell can have its values', sequence_oid::regclass
-        USING ERRCODE = 'sequence_generator_limit_exceeded', HINT = 'Repeat the transaction when the controllers have granted a new share. `cellshift cell list` shows their errors.';
+        USING ERRCODE = 'sequence_generator_limit_exceeded', HINT = 'Repeat the transaction when the controllers have granted a new share. If it creates or restarts the sequence, commit that first. `cellshift cell list` shows their errors.';
 END $$;
 
 -- Repeats the check with the current shares, since a sequence jumps before its new share commits. Returns false, or raises the refusal.
