@@ -12,6 +12,8 @@ A client that replaced one parent in a loop, 10 ms apart, lost its children at t
 
 **Cost.** A cutover within 5 s of such a deletion waits for the rest of that time. A tenant that left children eight times a second moved after 16 s, when the limit of 15 s ended the wait. A final round that deletes a parent whose children have no foreign key has one more round trip. The fence and the protocol's states are unchanged.
 
+**A regression, fixed.** A tester of the fix starved a cutover for over 60 s with a job that deleted each child 300 ms after its parent. One empty search restarted the limit, and the attempt that followed it met the next parent. Now only 15 s without any such children restart it. The price is that a tenant which replaces parents so often that every attempt of those 15 s meets one can still lose children (`parent-first-deletions-starve-cutover.sh`).
+
 **Why the rest is not fixed.** Up to the cutover, a slow replacement equals an ordinary deletion that leaves history rows. So a complete fix must treat both alike:
 
 | Option | Objection |

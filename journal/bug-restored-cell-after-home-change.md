@@ -10,6 +10,10 @@
 
 **Rejected.** Treating those rows as outdated copies, which needs no operator. A restored former home can have the only copy of a row, and a key that was reused since would silently get another row.
 
-**Cost and limits.** The replica stops until the operator deletes those rows. By the code, a backup that names the current home, although the home has changed twice since, is still taken for a home that has lost commits. That was not run.
+**Cost and limits.** The replica stops until the operator deletes those rows.
+
+**A regression, fixed.** A tester of the fix found that a cell with an earlier commit's format version 5 lacked the new column. Its script passed with the correction, and was not kept, since it needs that unreleased build.
+
+**Still open,** found by that tester, if the backup names the current home, because the home has changed back since. Its erased log is then taken for lost commits. The replica would have to record an identity of the home's log; that was not built. `operator/restored-replica-revives-row-after-home-returns.sh` is expected to fail.
 
 **Test.** `operator/restored-replica-revives-row-after-home-change.sh`.

@@ -14,7 +14,7 @@ import (
 const (
 	// reinsertionTimeout is how long a cutover waits for the reinsertion of a deleted parent whose children remain.
 	reinsertionTimeout = 5 * time.Second
-	// maxReinsertionDelay is how long such parents may delay a cutover without interruption. The tenant is then taken to keep children of deleted parents.
+	// maxReinsertionDelay is how long such parents may delay a cutover. They can do so again after the searches have found none for as long.
 	maxReinsertionDelay = 15 * time.Second
 )
 
@@ -23,8 +23,8 @@ const (
 type deletedKeys struct {
 	// seenAt is when a round first had the latest deletion of each key, which has no TransactionID.
 	seenAt map[changelog.Change]time.Time
-	// delayedSince is zero unless the latest search has found children.
-	delayedSince time.Time
+	// delayedSince and lastFoundAt are the times of the first and the latest search of the current delay that found children.
+	delayedSince, lastFoundAt time.Time
 }
 
 // recordRound must precede pending.plan.
@@ -41,20 +41,20 @@ func (deleted *deletedKeys) recordRound(changes changelog.Set, owned transfer.Ow
 			deleted.seenAt[key] = now
 		}
 	}
-	if len(deleted.seenAt) == 0 {
-		deleted.delayedSince = time.Time{}
-	}
 }
 
 // recordSearch reports whether the search's result delays the cutover.
 func (deleted *deletedKeys) recordSearch(hasChildren bool, now time.Time) bool {
 	if !hasChildren {
 		clear(deleted.seenAt)
-		deleted.delayedSince = time.Time{}
-	} else if deleted.delayedSince.IsZero() {
+		return false
+	}
+	// An empty result does not end the delay: the attempt that follows it can find the children of the next parent.
+	if now.Sub(deleted.lastFoundAt) >= maxReinsertionDelay {
 		deleted.delayedSince = now
 	}
-	return hasChildren && now.Sub(deleted.delayedSince) < maxReinsertionDelay
+	deleted.lastFoundAt = now
+	return now.Sub(deleted.delayedSince) < maxReinsertionDelay
 }
 
 // FindAwaitingChildren returns the name of a table whose rows await a parent's reinsertion under snapshot, or "". It must follow that round's PlanRound.

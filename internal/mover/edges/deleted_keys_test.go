@@ -31,11 +31,13 @@ func TestDeletedKeyOfTheTenantIsKeptUntilTheTimeout(t *testing.T) {
 	require.Empty(t, deleted.seenAt)
 }
 
-func TestUninterruptedDelayByDeletedKeysEnds(t *testing.T) {
+func TestDelayByDeletedKeysEndsDespiteEmptySearches(t *testing.T) {
 	deleted, start := deletedKeys{}, time.Now()
-	end := start.Add(maxReinsertionDelay)
+	middle, end := start.Add(maxReinsertionDelay/2), start.Add(maxReinsertionDelay)
 	require.True(t, deleted.recordSearch(true, start))
+	deleted.recordRound(nil, transfer.OwnedKeys{}, nil, middle)
+	require.False(t, deleted.recordSearch(false, middle))
+	require.True(t, deleted.recordSearch(true, middle))
 	require.False(t, deleted.recordSearch(true, end))
-	require.False(t, deleted.recordSearch(false, end))
-	require.True(t, deleted.recordSearch(true, end))
+	require.True(t, deleted.recordSearch(true, end.Add(maxReinsertionDelay)), "a later deletion starts another delay")
 }

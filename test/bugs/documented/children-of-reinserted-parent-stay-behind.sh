@@ -10,8 +10,8 @@ register_cells 'public.part: {parent: {column: proj, table: public.proj}}'
 run_on_router "INSERT INTO part VALUES (1, 1), (2, 1)" || exit
 start_ready_move
 run_on_router "DELETE FROM proj WHERE id = 1" || exit
-# A wait for the parent counts only if it lasts 40 s, since one that ends by itself loses the children too.
-is_control || cellshift move cutover 1 --timeout 40s >/dev/null 2>&1 || [ "$(get_move_field phase)" = moved ] || is_waiting_for public.part || exit
+# A wait for the parent counts only if it lasts 120 s, since one that ends by itself loses the children too.
+is_control || cellshift move cutover 1 --timeout 120s >/dev/null 2>&1 || [ "$(get_move_field phase)" = moved ] || is_waiting_for public.part || exit
 run_on_router "INSERT INTO proj(id, org) VALUES (1, 1)" || exit
 run_cutover
 expect_equal "children of the parent" 2 "$(run_on_router "SELECT count(*) FROM part WHERE proj = 1")"

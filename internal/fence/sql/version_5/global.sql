@@ -14,9 +14,11 @@ DO $$ BEGIN
         UPDATE cellshift.global_table SET id = gen_random_uuid() WHERE id IS NULL;
         ALTER TABLE cellshift.global_table ALTER id SET DEFAULT gen_random_uuid(), ALTER id SET NOT NULL;
         -- Replica: the quoted names of the tables that it has compared. A new table with such a name holds copies of the home's rows.
-        ALTER TABLE cellshift.global_state ADD IF NOT EXISTS replicated_tables text[] NOT NULL DEFAULT '{}',
-            -- Replica: the quoted names of the tables that were global under another home, as in a restored backup, until their first comparison.
-            ADD IF NOT EXISTS former_home_tables text[] NOT NULL DEFAULT '{}';
+        ALTER TABLE cellshift.global_state ADD IF NOT EXISTS replicated_tables text[] NOT NULL DEFAULT '{}';
+    END IF;
+    IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'cellshift.global_state'::regclass AND attname = 'former_home_tables') THEN
+        -- Replica: the quoted names of the tables that were global under another home, as in a restored backup, until their first comparison.
+        ALTER TABLE cellshift.global_state ADD former_home_tables text[] NOT NULL DEFAULT '{}';
     END IF;
 END $$;
 
