@@ -22,4 +22,6 @@ So the table's "not needed" was wrong: restarted cells now wait for `cell add --
 Trusting the list of a cell that has not restarted was considered, and not built: that cell can have been unreachable when the owner was added.
 The cost is one flag in each recovery with a restarted cell. Three scripts required routes without it, one of them on the same files and commands as this bug up to its `cell add`; they now pass the flag.
 
+**The same with a backup,** found by the independent check of that fix. `restore` adopted the rows of a restored cell, although the backup lacked the owner too. It now refuses a restarted cell that owns a tenant, unless the operator passes `--trust-restarted-cells`. If both are that old, the backup cannot be used (`restore-of-backup-opens-cell-older-than-owner.sh`).
+
 **Tests,** under test/bugs/operator: `tenant-create-during-recovery-takes-existing-key.sh`, `recovery-without-backup-opens-restored-cell.sh`, `recovery-without-backup-routes-restarted-cells.sh`, `recovery-without-backup-ends-without-lost-cell.sh`, `recovery-without-backup-opens-cell-that-names-no-owner.sh`, `recovery-without-backup-ignores-removed-cell.sh`, and `recovery-without-backup-opens-cell-older-than-owner.sh`.

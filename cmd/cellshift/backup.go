@@ -68,6 +68,7 @@ func saveBackup(ctx context.Context, client operatorClient, path string) (byteCo
 
 func newRestoreCommand() *cobra.Command {
 	var omittedCells []string
+	var trustsRestartedCells bool
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Load a backup into an empty authority and reconcile it with the cells",
@@ -81,7 +82,7 @@ A tenant that moved after the backup gets the route that the cells record, never
 			if err != nil {
 				return err
 			}
-			response, err := client.Restore(cmd.Context(), &cellshiftv1.RestoreRequest{Backup: backup, OmittedCells: omittedCells})
+			response, err := client.Restore(cmd.Context(), &cellshiftv1.RestoreRequest{Backup: backup, OmittedCells: omittedCells, TrustRestartedCells: trustsRestartedCells})
 			if err != nil {
 				return fmt.Errorf("restore %s: %w", args[0], err)
 			}
@@ -98,5 +99,6 @@ A tenant that moved after the backup gets the route that the cells record, never
 		}),
 	}
 	command.Flags().StringSliceVar(&omittedCells, "without-cell", nil, "omit the cell with this `name`, which is gone or has another DSN than in the backup")
+	command.Flags().BoolVar(&trustsRestartedCells, "trust-restarted-cells", false, "confirm that no cell was restored to an earlier time, or that the backup has every cell")
 	return command
 }

@@ -142,5 +142,5 @@ func (s operatorService) Restore(ctx context.Context, request *cellshiftv1.Resto
 	if err != nil {
 		return nil, err
 	}
-	return s.fleet.Restore(ctx, backup, sliceutil.Map(request.GetOmittedCells(), func(name string) domain.CellName { return domain.CellName(name) }))
+	return s.fleet.Restore(ctx, backup, request.GetTrustRestartedCells(), sliceutil.Map(request.GetOmittedCells(), func(name string) domain.CellName { return domain.CellName(name) }))
 }

@@ -4587,9 +4587,11 @@ type RestoreRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Cells of the backup that are neither read nor registered.
-	OmittedCells  []string `protobuf:"bytes,2,rep,name=omitted_cells,json=omittedCells,proto3" json:"omitted_cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OmittedCells []string `protobuf:"bytes,2,rep,name=omitted_cells,json=omittedCells,proto3" json:"omitted_cells,omitempty"`
+	// States that no cell which has restarted since the loss has missed a move to a cell that the backup lacks.
+	TrustRestartedCells bool `protobuf:"varint,3,opt,name=trust_restarted_cells,json=trustRestartedCells,proto3" json:"trust_restarted_cells,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -4634,6 +4636,13 @@ func (x *RestoreRequest) GetOmittedCells() []string {
 		return x.OmittedCells
 	}
 	return nil
+}
+
+func (x *RestoreRequest) GetTrustRestartedCells() bool {
+	if x != nil {
+		return x.TrustRestartedCells
+	}
+	return false
 }
 
 type RestoreResponse struct {
@@ -5203,10 +5212,11 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x14RemoveMemberResponse\"\x0f\n" +
 	"\rBackupRequest\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"M\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x81\x01\n" +
 	"\x0eRestoreRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12#\n" +
-	"\romitted_cells\x18\x02 \x03(\tR\fomittedCells\"\xad\x01\n" +
+	"\romitted_cells\x18\x02 \x03(\tR\fomittedCells\x122\n" +
+	"\x15trust_restarted_cells\x18\x03 \x01(\bR\x13trustRestartedCells\"\xad\x01\n" +
 	"\x0fRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\x03R\tcellCount\x12!\n" +

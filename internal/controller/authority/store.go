@@ -63,6 +63,8 @@ type Store struct {
 	EarlierMoves *Table[*cellshiftv1.Move]
 	// CellShares is not mirrored, because only a new coordinator reads it.
 	CellShares *Table[*authorityv1.CellShares]
+	// RemovedCells has an empty record for each name that `cell remove` has deleted. It is neither mirrored nor in a backup.
+	RemovedCells *Table[*authorityv1.Document]
 
 	Tenancy     Singleton[*authorityv1.Document]
 	Ledger      Singleton[*authorityv1.Document]
@@ -105,6 +107,7 @@ func Open(ctx context.Context, backend Backend) (*Store, error) {
 	s.AuditEvents = newTable[*cellshiftv1.AuditEvent](s, "audit-event")
 	s.EarlierMoves = newTable[*cellshiftv1.Move](s, "earlier-move")
 	s.CellShares = newTable[*authorityv1.CellShares](s, "cell-shares")
+	s.RemovedCells = newTable[*authorityv1.Document](s, "removed-cell")
 	s.Tenancy = newSingleton[*authorityv1.Document](s, "tenancy")
 	s.Ledger = newSingleton[*authorityv1.Document](s, "ledger")
 	s.Settings = newSingleton[*cellshiftv1.Settings](s, "settings")

@@ -15,6 +15,7 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/global"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -238,14 +239,26 @@ func (m *monitor) watchGlobalTables(ctx context.Context, s session) error {
 }
 
 // checkReplicasRegistered fails if the home waits for a replica that the authority lacks, as during a recovery.
+// It ends the wait for one whose removal the home has missed.
 func (f *Fleet) checkReplicasRegistered(ctx context.Context, home session) error {
 	names, err := global.ListReplicas(ctx, home)
-	names = slices.DeleteFunc(names, func(name string) bool { return f.store.Cells.Get(name) != nil })
-	if err != nil || len(names) == 0 {
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf("a deleted global key cannot be inserted again while cell %[1]s is not registered: run `cellshift cell add` for it, "+
-		"or, if it is gone for good, DELETE FROM cellshift.known_cell WHERE name = '%[1]s' on this cell", names[0])
+	var missingError error
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return f.store.Cells.Get(name) != nil }) {
+		removal, err := f.store.RemovedCells.Read(ctx, name)
+		if err == nil && removal.Revision != 0 {
+			err = fence.DeleteKnownCell(ctx, home.Conn, domain.CellName(name))
+		} else if err == nil {
+			missingError = fmt.Errorf("a deleted global key cannot be inserted again while cell %[1]s is not registered: run `cellshift cell add` for it, "+
+				"or, if it is gone for good, DELETE FROM cellshift.known_cell WHERE name = '%[1]s' on this cell", name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return missingError
 }
 
 // demoteFormerHome precedes the confirmation of a server, which can have been restored to a time when it was the home.

@@ -16,7 +16,7 @@ func (f *Fleet) listReadyCellNames() []domain.CellName {
 }
 
 // updateKnownCells runs update on the ready cells that answer. The monitors repeat a missed addition.
-// A missed deletion only makes a recovery without a backup ask for the removed cell.
+// The home's monitor repeats a missed deletion of a replica. Any other only makes a recovery without a backup ask for the removed cell.
 func (f *Fleet) updateKnownCells(ctx context.Context, update func(context.Context, session) error) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()

@@ -77,6 +77,9 @@ func (f *Fleet) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellR
 		}
 		slog.Warn("removing a cell without uninstalling its fence", "cell", name, "error", err)
 	}
+	if err := f.store.RemovedCells.Put(ctx, name, &authorityv1.Document{}); err != nil {
+		return 0, err
+	}
 	f.updateKnownCells(ctx, func(ctx context.Context, s session) error {
 		return fence.DeleteKnownCell(ctx, s.Conn, domain.CellName(name))
 	})

@@ -34,12 +34,14 @@ type restoration struct {
 	evidence map[domain.TenantKey]*evidence
 	// omittedCells can still exist, but are not read.
 	omittedCells []domain.CellName
-	warnings     []string
+	// restartedCells own a tenant, and have restarted since their last confirmation.
+	restartedCells []string
+	warnings       []string
 }
 
 // Restore stores backup in an authority that has no cells. Every cell of the backup must be
 // reachable, because any of them may have become a tenant's owner since. omittedCells count as newer than the backup.
-func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup, omittedCells []domain.CellName) (*cellshiftv1.RestoreResponse, error) {
+func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup, trustsRestartedCells bool, omittedCells []domain.CellName) (*cellshiftv1.RestoreResponse, error) {
 	if count := len(f.store.Cells.List()); count > 0 {
 		return nil, authority.NewError(authority.ErrInvalidState, "the authority has %d cells, expected none: restore into controllers with empty data directories", count)
 	}
@@ -51,6 +53,12 @@ func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup, omitted
 	r := &restoration{backup: backup, evidence: map[domain.TenantKey]*evidence{}, omittedCells: omittedCells}
 	if err := r.collectEvidence(ctx); err != nil {
 		return nil, fmt.Errorf("read every cell's fence (for a cell that is gone or has another DSN, pass --without-cell NAME): %w", err)
+	}
+	// A restored cell equals a restarted one, and neither it nor the backup need know the cell to which a tenant has moved.
+	if len(r.restartedCells) > 0 && !trustsRestartedCells {
+		return nil, authority.NewError(authority.ErrInvalidState, "cells %q have restarted, and can have missed a move to a cell that the backup lacks: "+
+			"if none was restored to an earlier time, or the backup has every cell, pass --trust-restarted-cells; otherwise recover without the backup",
+			slices.Sorted(slices.Values(r.restartedCells)))
 	}
 	applied, err := f.store.Tenancy.Read(ctx)
 	if err != nil {
@@ -106,9 +114,10 @@ func (r *restoration) collectEvidence(ctx context.Context) error {
 	for name, record := range r.backup.GetCells() {
 		group.Go(func() (err error) {
 			var rows []fence.Status
+			var hasRestarted bool
 			isOmitted := slices.Contains(r.omittedCells, domain.CellName(name))
 			if !isOmitted {
-				rows, err = readFenceRows(ctx, name, record)
+				rows, hasRestarted, err = readFenceRows(ctx, name, record)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -119,6 +128,9 @@ func (r *restoration) collectEvidence(ctx context.Context) error {
 			default:
 				for _, row := range rows {
 					r.addRow(name, row)
+				}
+				if hasRestarted && slices.ContainsFunc(rows, isOwning) {
+					r.restartedCells = append(r.restartedCells, name)
 				}
 				return err
 			}
@@ -133,15 +145,17 @@ func (r *restoration) collectEvidence(ctx context.Context) error {
 	return err
 }
 
-func readFenceRows(ctx context.Context, name string, record *authorityv1.Cell) (rows []fence.Status, err error) {
+func readFenceRows(ctx context.Context, name string, record *authorityv1.Cell) (rows []fence.Status, hasRestarted bool, err error) {
 	if err := restoreRole(ctx, name, record); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	err = useRecord(ctx, name, record, func(s session) (err error) {
-		rows, err = fence.ListStatuses(ctx, s)
+		if rows, err = fence.ListStatuses(ctx, s); err == nil {
+			hasRestarted, err = fence.HasOutdatedConfirmation(ctx, s.Conn)
+		}
 		return err
 	})
-	return rows, err
+	return rows, hasRestarted, err
 }
 
 // recordShares adds the ranges granted since the backup to its ledger, so that none is granted again.
