@@ -22,6 +22,8 @@ The table also gets the rows that the tenant has on the owner, and that the back
 
 **Its cost.** The search may take 5 minutes instead of 5 s, during which the cell serves nobody. Without the owner's answer, a row that never moved is read-only too, as is a resident's row whose key the tenant has created on the owner, until an administrator releases it. Each lookup of a shared row during a move has one more query, on a table that is usually empty.
 
+The independent check of this fix reproduced the resident's case (`restored-source-fences-neighbours-shared-row.sh`, an expected failure). It was kept: by reasoning, both cells look the same if that row has passed from the resident to the tenant since the backup, and changed, and then a write of it is lost.
+
 **Not fixed,** and not attempted. The search fails on an older schema, and omits a tenant that is unregistered in the backup, and a restore with memory. A row that the backup does not tie to the tenant is found only while the owner answers (`restored-source-without-owner-writes-later-shared-row.sh`, an expected failure). Nothing on the source tells that row from a resident's, so the alternatives are to stop the cell, or all its shared rows, until the owner returns; `restored-source-waits-for-hung-owner.sh` forbids the first. A change of a table's key does not convert the entries.
 
 **Tests,** under test/bugs/operator: `restored-source-accepts-write-of-moved-shared-row.sh`, `restored-source-keeps-contended-shared-row-writable.sh`, `restored-source-fences-shared-rows-without-assignment.sh`, `restored-source-writes-shared-row-referenced-after-backup.sh`, `source-restored-to-export-writes-later-shared-row.sh` and `restored-source-fences-shared-row-without-owner.sh`.
