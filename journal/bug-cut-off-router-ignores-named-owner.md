@@ -9,6 +9,8 @@
 
 Storing an unconfirmed hint in the route was rejected by reasoning: a sealed attempt can still be voided.
 
-**Cost.** One more round trip for such a block, only without controllers. `BEGIN; LOCK` as one string, without a query, still does not follow.
+**Cost.** One more round trip for such a block, only without controllers.
+
+**Open,** shown by the tester of this fix, and not attempted. `BEGIN; LOCK` as one string, without a query, gets no such guard: `clients/begin-and-lock-string-never-follows-owner`.
 
 **Tests.** `clients/tenant-named-in-request-ignores-owner-hint`, `clients/lock-first-transaction-never-follows-owner`, `TestRequestThatNamesItsTenantFollowsTheRefusalsOwner`.
