@@ -10,10 +10,9 @@ const tableLayoutsSQL = `SELECT pg_class.oid, concat(nspname, '.', relname, chr(
 // TableLayout has the name of a table, and those of its columns in the order of their numbers, including dropped ones. It is empty for an unknown table.
 type TableLayout string
 
-// ConflictsWith reports whether the tables differ, or a column number that both have. One cell can lack the last columns during a migration.
+// ConflictsWith reports whether both layouts are known and differ. A prefix conflicts too, since it can precede the addition of any columns.
 func (l TableLayout) ConflictsWith(other TableLayout) bool {
-	length := min(len(l), len(other))
-	return l[:length] != other[:length]
+	return l != "" && other != "" && l != other
 }
 
 // cutTableLayouts separates the rows of tableLayoutsSQL, which have two columns, from those of typenumber.CatalogSQL.
