@@ -20,5 +20,6 @@ Django gives no hint for `User.objects.filter(project=...)`, which still needs `
 
 **Found by** the independent check of the clients. After a router's restart, ActiveRecord 7.2 reconnected and repeated a read by itself, without the `SET`. With `--default-cell` that read saw the old cell.
 ActiveRecord restores only what `configure_connection` assigns, so the guide's code now extends that method.
-The tester of that fix found that ActiveRecord 6.1 also replaces the whole connection after a 40001. So the key now belongs to the fiber, and each checkout assigns it. That costs one `SET` per checkout, which the router answers itself.
+The tester of that fix found that ActiveRecord 6.1 also replaces the whole connection after a 40001. So the key now belongs to the thread, and each checkout assigns it. That costs one `SET` per checkout, which the router answers itself.
+A first version used `Thread.current[]`, which is local to a fiber, so a nested block in an enumerator reset the tenant (`…-after-block-in-fiber`).
 **Tests:** `clients/rails-recipe-loses-tenant-after-reconnect`, `…-after-serialization-failure` and `…-after-lost-transaction`.
