@@ -22,7 +22,7 @@
 A request's first statement is not checked if it calls no function, because that would fail every long export that joins a global table. Its snapshot is too new if the server stalls between the guard and it for the rest of the cutover, as behind a migration's lock.
 
 - Fix: the procedure's wait, for each request whose tenant has a higher epoch on another cell at its end than its guard was given. The route tells that, so other requests pay no round trip.
-- Cost: on a cell with global tables, a request that outlasts a whole cutover ends one synchronization later. If the new owner is not current within 5 s, as without a mover, its session ends with 08007, also after a long export that has read no global row.
+- Cost: on a cell with global tables, a request that outlasts a whole cutover ends one synchronization later. If the new owner is not current within 5 s, as without a mover, its session ends with 08007, also after a long export that has read no global row. The independent check of this fix showed that (`operator/read-across-cutover-ends-session-without-mover`, an expected failure). It was kept, since the old bug was a wrong answer, and the locks that tell which tables were read end with the statement.
 - Test: `documented/global-row-read-after-lock-wait-goes-back`.
 
 ## Still open

@@ -4,6 +4,7 @@
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/helpers.bash"
 . "$(dirname "$0")/../documented/helpers.bash"
+. "$(dirname "$0")/../operator/restored_cell.bash"
 restart_source() {
   local data_directory=$cluster_directory/cell-1/data user_command=() pid
   pid=$(head -1 "$data_directory/postmaster.pid"); kill -INT "$pid" && wait_until 60 is_process_gone "$pid" || exit
@@ -31,6 +32,7 @@ restart_source
 expect_equal "write of tenant 2" 1 "$(run_sql "$(get_router_dsn 2)" "UPDATE proj SET n = 1 WHERE id = 3 RETURNING n" 2>&1)"
 if ! is_control; then
   expect_match "neighbour's write of tenant 1, whose seal a restore could have removed" '^ERROR' "$(try_sql "$(get_router_dsn 2)" "UPDATE proj SET n = 1 WHERE id = 1")"
+  stop_restored_cell cell-1
   restart_processes
   wait_until 60 has_result "$(get_router_dsn 1)" "UPDATE proj SET n = 2 WHERE id = 1 RETURNING n" 2 || record_failure "write of tenant 1 after the controller's return"
 fi
