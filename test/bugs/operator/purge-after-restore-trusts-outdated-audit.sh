@@ -26,7 +26,7 @@ stop_owner
 rm -rf "$data_directory" && mv "$work_directory/owner_backup" "$data_directory" || exit
 [ -n "${CONTROL:-}" ] || rm -rf "${cluster_directory:?}/controller-1"
 restart_processes
-[ -n "${CONTROL:-}" ] || cellshift restore "$work_directory/authority.backup" >/dev/null || exit
+[ -n "${CONTROL:-}" ] || cellshift restore "$work_directory/authority.backup" --trust-restarted-cells >/dev/null || exit
 wait_until 20 has_preserved_row
 cellshift move purge 1 --timeout 60s 2>&1 | tail -1
 expect_equal "row 77 after the purge" kept "$(has_replicated_row || has_preserved_row && echo kept || echo deleted)"
