@@ -14,6 +14,8 @@ A client that replaced one parent in a loop, 10 ms apart, lost its children at t
 
 **A regression, fixed.** A tester of the fix starved a cutover for over 60 s with a job that deleted each child 300 ms after its parent. One empty search restarted the limit, and the attempt that followed it met the next parent. Now only 15 s without any such children restart it. The price is that a tenant which replaces parents so often that every attempt of those 15 s meets one can still lose children (`parent-first-deletions-starve-cutover.sh`).
 
+That correction first counted the 15 s from the first search with children, so they could pass while a long writer blocked the cutover. They now start when the wait takes effect (`replacements-behind-long-writer-use-up-wait-for-parent.sh`). They can still pass while a later gate blocks it.
+
 **Why the rest is not fixed.** Up to the cutover, a slow replacement equals an ordinary deletion that leaves history rows. So a complete fix must treat both alike:
 
 | Option | Objection |

@@ -23,8 +23,10 @@ const (
 type deletedKeys struct {
 	// seenAt is when a round first had the latest deletion of each key, which has no TransactionID.
 	seenAt map[changelog.Change]time.Time
-	// delayedSince and lastFoundAt are the times of the first and the latest search of the current delay that found children.
-	delayedSince, lastFoundAt time.Time
+	// delayedSince is zero until children have delayed the cutover.
+	delayedSince time.Time
+	// lastFoundAt is when a search last found children.
+	lastFoundAt time.Time
 }
 
 // recordRound must precede pending.plan.
@@ -51,10 +53,17 @@ func (deleted *deletedKeys) recordSearch(hasChildren bool, now time.Time) bool {
 	}
 	// An empty result does not end the delay: the attempt that follows it can find the children of the next parent.
 	if now.Sub(deleted.lastFoundAt) >= maxReinsertionDelay {
-		deleted.delayedSince = now
+		deleted.delayedSince = time.Time{}
 	}
 	deleted.lastFoundAt = now
-	return now.Sub(deleted.delayedSince) < maxReinsertionDelay
+	return deleted.delayedSince.IsZero() || now.Sub(deleted.delayedSince) < maxReinsertionDelay
+}
+
+// RecordReinsertionDelay starts maxReinsertionDelay, unless it has started. A result of FindAwaitingChildren does not, since something else can block the cutover.
+func (tracker *Tracker) RecordReinsertionDelay(now time.Time) {
+	if tracker.deleted.delayedSince.IsZero() {
+		tracker.deleted.delayedSince = now
+	}
 }
 
 // FindAwaitingChildren returns the name of a table whose rows await a parent's reinsertion under snapshot, or "". It must follow that round's PlanRound.

@@ -32,12 +32,18 @@ func TestDeletedKeyOfTheTenantIsKeptUntilTheTimeout(t *testing.T) {
 }
 
 func TestDelayByDeletedKeysEndsDespiteEmptySearches(t *testing.T) {
-	deleted, start := deletedKeys{}, time.Now()
+	tracker, start := &Tracker{}, time.Now()
+	deleted := &tracker.deleted
+	for age := 2 * maxReinsertionDelay; age > 0; age -= time.Second {
+		require.True(t, deleted.recordSearch(true, start.Add(-age)), "the children have delayed nothing yet")
+	}
 	middle, end := start.Add(maxReinsertionDelay/2), start.Add(maxReinsertionDelay)
 	require.True(t, deleted.recordSearch(true, start))
+	tracker.RecordReinsertionDelay(start)
 	deleted.recordRound(nil, transfer.OwnedKeys{}, nil, middle)
 	require.False(t, deleted.recordSearch(false, middle))
 	require.True(t, deleted.recordSearch(true, middle))
+	tracker.RecordReinsertionDelay(middle)
 	require.False(t, deleted.recordSearch(true, end))
 	require.True(t, deleted.recordSearch(true, end.Add(maxReinsertionDelay)), "a later deletion starts another delay")
 }

@@ -79,6 +79,9 @@ func (loop *roundLoop) runFinalRounds(ctx context.Context, freeze cutover.Freeze
 
 // checkFinalRound reports whether the target is complete once final has committed. Otherwise another round can follow.
 func (loop *roundLoop) checkFinalRound(ctx context.Context, final *round) (isLast bool, err error) {
+	if final.reinsertionWait != nil {
+		loop.edges.RecordReinsertionDelay(time.Now())
+	}
 	switch reason := cmp.Or(final.getWaitReason(), final.reinsertionWait); {
 	case reason != nil:
 		return false, fmt.Errorf("%w: waiting for %s", errNotDrained, reason.description)

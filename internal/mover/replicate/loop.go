@@ -72,6 +72,9 @@ func (loop *roundLoop) executeStep(ctx context.Context, next step) error {
 		}
 		return loop.advanceRound(ctx)
 	case actionWait:
+		if next.reason != nil && next.reason == loop.state.latest.reinsertionWait {
+			loop.edges.RecordReinsertionDelay(time.Now())
+		}
 		if err := loop.limitWait(ctx, next.reason); err != nil {
 			return err
 		}

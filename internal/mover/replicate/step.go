@@ -147,7 +147,7 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 		return step{action: actionWait, reason: latest.longWriter}
 	case latest.subtreeWait != nil && (next == interventionNone || next == interventionLongFreeze && !latest.needsEdgeHold):
 		return step{action: actionWait, reason: latest.subtreeWait}
-	case latest.reinsertionWait != nil:
+	case latest.reinsertionWait != nil && latest.longWriter == nil:
 		return step{action: actionWait, reason: latest.reinsertionWait}
 	case !isPrepared && now.Before(state.closedGate.retryAt):
 		return step{action: actionWait, reason: state.closedGate.reason}
