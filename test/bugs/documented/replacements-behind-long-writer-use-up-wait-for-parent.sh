@@ -12,7 +12,8 @@ start_ready_move
 open_session writer "$(get_router_dsn 1)"
 run_in_session writer "BEGIN; UPDATE proj SET n = 1 WHERE id = 2" >/dev/null
 request_cutover
-for _ in {1..10}; do
+deadline=$((SECONDS + 20)) # The mover cancels a writer that is idle for a minute.
+while ((SECONDS < deadline)); do
   is_control || run_on_router "DELETE FROM proj WHERE id = 1" || exit; sleep 1
   is_control || run_on_router "INSERT INTO proj(id, org) VALUES (1, 1)" || exit; sleep 1
 done
