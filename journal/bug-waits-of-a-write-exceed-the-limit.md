@@ -20,7 +20,7 @@ Limiting every request was rejected: `--queue-timeout` exists so that an overloa
 
 **Not bounded.** A statement's own run time on a saturated or hung cell: only a cancellation could end it, which the router cannot tell from that of a long statement. Of the measured stalls above 1 s, 43 of 46 coincided with autovacuum.
 The rollback on a hung server, the check of a client's last backend, the replacement of a server process, the wait for memory (30 s), and a cell's waits for global rows or an absent parent (5 s each) keep their own timeouts.
-The measurement was not repeated. Its failed requests are recorded only as 40001, except for one timeout of the client.
+The measurement was repeated [only on one machine](cost-of-fixes.md#cutovers-at-2000-writess). Its failed requests are recorded only as 40001, except for one timeout of the client.
 
 **Tests.** `TestWaitForAPooledConnectionEndsAtTheBufferTimeout`, `TestWaitInTheFenceCountsTowardsTheBufferTimeout`. The other rows have no test.
 
