@@ -11,18 +11,22 @@ is_control && run_as_admin_on_cells "ALTER ROLE app SET app.region = eu"
 register_cells
 start_ready_move
 # run_writer ID repeats a write transaction, and inserts the event ID in the one for which the freeze waits.
+# The advisory lock 1 admits one writer at a time to the interval between its last check and its next UPDATE, so the freeze meets another writer.
 run_writer() {
   run_on_source "SET app.region = eu" "DO \$\$ DECLARE is_blocking boolean := false; deadline timestamptz := now() + interval '90 s'; BEGIN
     WHILE NOT is_blocking AND now() < deadline LOOP
       UPDATE proj SET n = n + 1 WHERE id = $1;
-      PERFORM pg_sleep(0.01);
-      is_blocking := EXISTS (SELECT FROM pg_locks WHERE NOT granted AND locktype = 'advisory' AND pg_backend_pid() = ANY (pg_blocking_pids(pid)));
+      PERFORM pg_advisory_unlock_all();
+      LOOP
+        PERFORM pg_sleep(0.01);
+        is_blocking := EXISTS (SELECT FROM pg_locks WHERE NOT granted AND locktype = 'advisory' AND pg_backend_pid() = ANY (pg_blocking_pids(pid)));
+        EXIT WHEN is_blocking OR pg_try_advisory_lock(1);
+      END LOOP;
       IF is_blocking THEN INSERT INTO event VALUES ($1, 1, '-late'); ELSE SET LOCAL synchronous_commit = off; END IF;
       COMMIT;
     END LOOP;
   END \$\$" 2>/dev/null
 }
-# The freeze can begin between two transactions of one writer.
 run_on_source "INSERT INTO proj(id, org) VALUES (4, 1)" || exit
 for writer_id in 1 2 4; do run_writer $writer_id & done
 wait_until 30 has_result "$CELL_1_DSN" "SELECT min(n) > 0 FROM proj WHERE org = 1" t || exit
