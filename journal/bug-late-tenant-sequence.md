@@ -35,6 +35,7 @@ The test is `histories/late-sequence-of-session-without-tenant-stays-behind.sh`.
 | Exhausting every departed tenant's sequences at a run's end | `migrate --end` can fall between a cutover's transfer and its activation. |
 
 **Cost.** The end of a run waits for the transactions that have used such a sequence. A backfill in a later run [fails](bug-migration-calls-exhausted-sequence.md), as with any other sequence of the tenant.
+It succeeded before this fix, as its tester showed (`operator/second-migration-fails-on-exhausted-sequence.sh`, an expected failure). The fix stays, because repeated numbers are silent.
 
 **Not fixed.** Until the run ends, a direct client can use the sequence too (`migrations/new-sequence-repeats-numbers-during-migration.sh`): exhausting it earlier would fail the run's backfill.
 A sequence that the tenant has dropped on the owner looks like one that the migration has yet to create there, so it is kept, at its saved position (`migrations/return-keeps-dropped-sequence-of-migration.sh`). A record of drops on the owner would tell them apart, and was not built.
