@@ -9,7 +9,7 @@
 **Fix.** With a cell's types, a router reads the names of each table and its columns. If an OID differs in those on a cell that the session has used earlier, the session gets a number instead, in descriptions and in catalog queries.
 
 **The first version** compared only the numbers of dropped columns. The tester of this fix showed that it missed another order of columns, and a `DROP COLUMN` after the read, which changes no type.
-Names cover both, since the earlier list still has the dropped column. The second version accepted a list that was a prefix of the other, and so missed columns that were added after the read. By reading, a conflict is still missed if the two lists were equal when they were read, and the cells have diverged without any change of a type or table since.
+Names cover both, since the earlier list still has the dropped column. The second version accepted a list that was a prefix of the other, and so missed columns that were added after the read. A conflict is still missed if the two lists were equal when they were read, and the cells have diverged without any change of a type or table since (`clients/jdbc-updates-other-column-after-later-divergence`, open).
 
 **Rejected by reasoning.** A number for every table, or for every OID that two cells share, would break clients that pass the OID to a query which the router does not translate. Remembering each session's columns costs too much memory.
 
