@@ -29,4 +29,4 @@ A request's first statement is not checked if it calls no function, because that
 
 - A procedure's notices, and results that a client gets before its `Sync`, are not withheld.
 - A direct connection has only the guards that its client sends.
-- A first statement that ends before its router knows of the cutover's end does not wait, as in a router that is cut off from the controllers. No script shows that. A round trip after every request would close it, and was not built.
+- A first statement that ends before its router knows of the cutover's end does not wait, as in a router that is cut off from the controllers. `documented/global-row-read-on-partitioned-router-goes-back` shows that, and is expected to fail. A round trip after every request would close it, and was not built.
