@@ -22,4 +22,4 @@ The protocol does not promise that a cancel request takes effect, and I did not 
 **That regression** was shown by the tester of this fix, in `clients/repeated-cancel-aborts-exception-handler`. A server discards the signal only between messages, so a message that began before it has received it.
 Before each repetition the router now reads the backend's `query_start` on another connection, and skips the repetition if that precedes the last cancel request. It compares durations, so the clocks need not agree.
 A threshold on the time since the statement was sent was rejected by reasoning: the load that loses cancellations also delays the statement's start.
-**Cost:** up to four short queries for a request that outlasts its cancellation by 100 ms. If one fails, or `track_activities` is off, the request is repeated as before. So it is for a later statement of the pipeline.
+**Cost:** up to four short queries for a request that outlasts its cancellation by 100 ms. If one fails, or `track_activities` is off, the request is repeated as before. So it is for a later statement of the pipeline, which the expected failure `clients/repeated-cancel-aborts-next-pipelined-statement` shows.

@@ -11,6 +11,6 @@ Other clients compare the ID with `pg_backend_pid()`, so a session that can have
 
 **Cost.** A client that first calls `pg_backend_pid()` after it has received its own notification no longer recognizes that one.
 
-**Not fixed.** Another listener sees the server's ID, since its router cannot know the sender's login.
+**Not fixed.** Another listener sees the server's ID, since its router cannot know the sender's login. The expected failure `clients/notification-has-other-process-id-for-other-listener` shows it.
 
 **Tests.** `clients/own-notification-has-other-process-id`, `TestOwnNotificationHasTheProcessIDThatTheClientKnows`.

@@ -17,3 +17,4 @@
 **A regression.** The tester of this fix found that a statement got 0A000 after a move, if a rename had changed the number of its result's type: the session kept the old number only for the source.
 At its first use of a cell, a session now inherits each number that this cell lacks: it looks up the type's current number on the cell that showed it, and keeps the old one for the type with that number. `clients/prepared-statement-fails-after-type-rename-and-move` shows it.
 **Cost:** such a session rereads the other cell's types once, for at most 1 s. **Not covered:** a session that had used the target before the rename, and a source that has restarted, whose OIDs the router no longer trusts.
+The expected failures `clients/prepared-statement-fails-after-type-rename-on-used-target` and `clients/prepared-statement-fails-after-type-rename-and-source-restart` show them.
