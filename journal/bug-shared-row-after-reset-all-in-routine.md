@@ -10,14 +10,16 @@
 
 **Test.** `sharing/shared-row-after-reset-all-in-routine-stays-behind.sh` is expected to fail.
 
-## A key update before `check_owner` (open)
+## A key update before `check_owner`
 
 **Found by** the independent check of the fixes to shared rows.
 
 **Symptom.** A direct transaction inserted a `shared` row, updated its key, and only then called `cellshift.check_owner`. Nothing referenced the row, and the cutover left it behind. Without the update, the row moves.
 
-**Cause,** according to that check: the fence records the creator under the old key.
+**Cause.** The deferred check of such a row carries the key of its insertion, and a key update changed only a record that already existed.
 
-**Why it is not fixed.** It was reproduced at the end of the last session, and no fix was tried.
+**Fix.** The update queues a further check with the new key. It finds the first through a new hash index on `pending_creator`, without which a bulk update would be quadratic.
 
-**Test.** `sharing/shared-row-with-key-update-before-check-owner-stays-behind.sh` is expected to fail.
+**Cost.** One index entry for each row that is inserted before its transaction names a tenant. The old key keeps a record without a row, as it did before.
+
+**Test.** `sharing/shared-row-with-key-update-before-check-owner-stays-behind.sh`.

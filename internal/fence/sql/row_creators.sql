@@ -83,7 +83,18 @@ END $$;
 -- A sequential scan would conflict with every SERIALIZABLE insert.
 CREATE OR REPLACE FUNCTION cellshift.change_creator_key(root oid, old_key text[], new_key text[]) RETURNS boolean
 LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+    pending cellshift.pending_creator;
 BEGIN
+    -- A row that the transaction has inserted before it named a tenant has no record yet.
+    IF new_key IS NOT NULL AND current_setting('cellshift.creator_checks', true) = 'pending' THEN
+        SELECT * INTO pending FROM cellshift.pending_creator AS entry WHERE entry.key = old_key COLLATE "default" AND entry.root = change_creator_key.root LIMIT 1;
+        IF FOUND THEN
+            pending.key := new_key;
+            FOUND := cellshift.defer_creator_check() IS NULL;
+            INSERT INTO cellshift.pending_creator SELECT pending.*;
+        END IF;
+    END IF;
     WITH deleted AS (
         DELETE FROM cellshift.row_creator WHERE ctid = (
             SELECT ctid FROM cellshift.row_creator WHERE key = old_key COLLATE "C" AND relation::oid::bigint = root::bigint ORDER BY created_at DESC LIMIT 1 FOR UPDATE SKIP LOCKED)

@@ -17,6 +17,7 @@ CREATE UNLOGGED TABLE IF NOT EXISTS cellshift.proposed_row (root oid NOT NULL, l
 DO $$ BEGIN
     IF to_regclass('cellshift.row_creator_key') IS NULL THEN
         CREATE INDEX row_creator_key ON cellshift.row_creator USING hash (key); -- A B-tree would refuse a long key.
+        CREATE INDEX pending_creator_key ON cellshift.pending_creator USING hash (key);
         CREATE INDEX row_creator_tenant ON cellshift.row_creator (tenant, relation);
         ALTER TABLE cellshift.row_creator REPLICA IDENTITY FULL;
         ALTER TABLE cellshift.pending_creator REPLICA IDENTITY FULL;
