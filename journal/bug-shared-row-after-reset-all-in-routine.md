@@ -18,8 +18,14 @@
 
 **Cause.** The deferred check of such a row carries the key of its insertion, and a key update changed only a record that already existed.
 
-**Fix.** The update queues a further check with the new key. It finds the first through a new hash index on `pending_creator`, without which a bulk update would be quadratic.
+**Fix.** The update replaces that check with one for the new key, and a deletion cancels it. Both find it through a new hash index on `pending_creator`, without which a bulk update would be quadratic.
 
-**Cost.** One index entry for each row that is inserted before its transaction names a tenant. The old key keeps a record without a row, as it did before.
+**Cost.** One index entry for each row that is inserted before its transaction names a tenant.
 
-**Test.** `sharing/shared-row-with-key-update-before-check-owner-stays-behind.sh`.
+**A fault of the first version,** which its tester found: it kept the old key's check, so a neighbour's row that then got an intermediate key moved with the tenant.
+Cancelling also corrects an exchange of keys with a neighbour's row, which had moved that row before the fix too.
+
+**Still open,** from the same tester: `SET CONSTRAINTS ALL IMMEDIATE` between the insertion and `check_owner` runs the check while no tenant is known
+(`sharing/shared-row-with-early-constraint-check-stays-behind.sh`, expected to fail). No fix was tried.
+
+**Test.** `sharing/shared-row-with-key-update-before-check-owner-stays-behind.sh` and `intermediate-key-takes-neighbours-shared-row.sh`.

@@ -83,17 +83,14 @@ END $$;
 -- A sequential scan would conflict with every SERIALIZABLE insert.
 CREATE OR REPLACE FUNCTION cellshift.change_creator_key(root oid, old_key text[], new_key text[]) RETURNS boolean
 LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
-DECLARE
-    pending cellshift.pending_creator;
 BEGIN
-    -- A row that the transaction has inserted before it named a tenant has no record yet.
-    IF new_key IS NOT NULL AND current_setting('cellshift.creator_checks', true) = 'pending' THEN
-        SELECT * INTO pending FROM cellshift.pending_creator AS entry WHERE entry.key = old_key COLLATE "default" AND entry.root = change_creator_key.root LIMIT 1;
-        IF FOUND THEN
-            pending.key := new_key;
-            FOUND := cellshift.defer_creator_check() IS NULL;
-            INSERT INTO cellshift.pending_creator SELECT pending.*;
-        END IF;
+    -- A row that the transaction has inserted before it named a tenant has no record yet, but a pending check.
+    IF current_setting('cellshift.creator_checks', true) = 'pending' THEN
+        FOUND := cellshift.defer_creator_check() IS NULL;
+        WITH cancelled AS (
+            DELETE FROM cellshift.pending_creator AS entry
+            WHERE entry.key = old_key COLLATE "default" AND entry.root = change_creator_key.root AND entry.creator IS NULL RETURNING entry.is_assigned)
+        INSERT INTO cellshift.pending_creator SELECT root, new_key, is_assigned FROM cancelled WHERE new_key IS NOT NULL;
     END IF;
     WITH deleted AS (
         DELETE FROM cellshift.row_creator WHERE ctid = (
@@ -165,6 +162,9 @@ DECLARE
 BEGIN
     IF NOT cellshift.is_transaction_read_only() THEN
         DELETE FROM cellshift.pending_creator WHERE ctid = NEW.ctid;
+        IF NOT FOUND THEN
+            RETURN NULL; -- change_creator_key has cancelled the check.
+        END IF;
     END IF;
     IF current_setting('cellshift.creator_checks', true) = 'running' AND coalesce(NEW.released_assignment, NEW.creator) IS NOT NULL THEN
         -- This entry can need another tenant's lock.
