@@ -10,4 +10,4 @@
 - **A wrong guess:** that `-p 8` alone would do. The packages outside `test/` then still ran at a load average near 250, though beside other work.
 - **A set-up that raced:** `documented/index-entry-of-late-row-uses-owner-settings` once ended with no inserted row. Its three writers insert if they see the freeze wait for them, and all three could be between that check
   and their next write at once. That is the probable cause; the run left no other evidence. A lock now admits one writer at a time to that interval. The assertion is unchanged.
-- **Cost:** the 200 routers no longer meet other tests' load, and the run takes longer.
+- **Cost:** the 200 routers no longer meet other tests' load. That the run would take longer was another wrong guess: CI took 38 minutes instead of 41, at a load average near 45.

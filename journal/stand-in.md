@@ -103,3 +103,7 @@ overload both controls: 7% of the CPU was idle, and writes fell 75 and 143 s beh
 - Of the routers' 7.9 cores, Go's `sysmon` took 1.1, the warming of the target 0.6 and the renewal of shares 0.6.
 
 The stand-in needs the whole machine. It leaves about 30% of the CPU idle without a move, and its hot parent rows turn any shortage into a collapse.
+
+## 50 GB after the fixes of correctness
+
+Two runs on an idle machine did not get past preflight: [the routers saturated the cells](bug-many-routers-saturate-cell.md) before the move.
