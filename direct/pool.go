@@ -2,6 +2,7 @@ package direct
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -21,7 +22,9 @@ type cellPool struct {
 	startTime, restartCount atomic.Int64
 	// isReadCommittedDefault is true if the last new connection had that default_transaction_isolation.
 	isReadCommittedDefault atomic.Bool
-	probeMutex             sync.Mutex
+	// hasRestrictedRole is true if any connection has started in a restricted role. Its login then has no other default role.
+	hasRestrictedRole atomic.Bool
+	probeMutex        sync.Mutex
 }
 
 func newCellPool(settings string, identity fence.CellIdentity) (*cellPool, error) {
@@ -62,11 +65,16 @@ func (pool *cellPool) usesTransactionSnapshot(level pgx.TxIsoLevel) bool {
 func (pool *cellPool) recordStartTime(ctx context.Context, conn *pgx.Conn) error {
 	var startTime int64
 	var defaultLevel pgx.TxIsoLevel
-	if err := conn.QueryRow(ctx, "SELECT (extract(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1000000)::bigint, pg_catalog.current_setting('default_transaction_isolation')",
-		pgx.QueryExecModeExec).Scan(&startTime, &defaultLevel); err != nil {
+	var role string
+	if err := conn.QueryRow(ctx, "SELECT (extract(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1000000)::bigint, "+
+		"pg_catalog.current_setting('default_transaction_isolation'), pg_catalog.current_setting('role')",
+		pgx.QueryExecModeExec).Scan(&startTime, &defaultLevel, &role); err != nil {
 		return err
 	}
 	pool.isReadCommittedDefault.Store(defaultLevel == pgx.ReadCommitted)
+	if strings.HasPrefix(role, fence.RestrictedRolePrefix) {
+		pool.hasRestrictedRole.Store(true)
+	}
 	// The count rises first, so that no concurrent connection finds the new time beside the old count.
 	if previous := pool.startTime.Load(); previous != 0 && previous != startTime {
 		pool.restartCount.Add(1)

@@ -11,10 +11,10 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/backoff"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/backoff"
 )
 
 const (
@@ -134,17 +134,26 @@ func (client *Client) runAttempt(ctx context.Context, current route, options pgx
 	maxWaitSQL := "; SET LOCAL cellshift.max_wait_ms = " + strconv.FormatInt(maxWait.Milliseconds(), 10)
 	check := "SELECT cellshift.check_owner(" + pg.QuoteLiteral(current.tenant) + ")"
 	options.BeginQuery, options.CommitQuery = formatBegin(options)+maxWaitSQL+"; "+check, check+"; COMMIT"
-	isCheckSeparate := current.pool.usesTransactionSnapshot(options.IsoLevel)
+	isCheckSeparate, resetsRole := current.pool.usesTransactionSnapshot(options.IsoLevel), current.pool.hasRestrictedRole.Load()
 	if isCheckSeparate {
 		// The check would take the transaction's snapshot, which must follow a LOCK of work. Both transactions have the same start time.
 		options.BeginQuery = "BEGIN ISOLATION LEVEL READ COMMITTED" + maxWaitSQL + "; " + check + "; COMMIT; " + formatBegin(options) +
 			"; SET LOCAL cellshift.checked_tenant = " + pg.QuoteLiteral(current.tenant) + maxWaitSQL
+		if resetsRole {
+			options.BeginQuery += "; SET LOCAL ROLE NONE"
+		}
 	}
 	tx, err := client.beginTransaction(ctx, current, options)
 	if err != nil {
 		return IsRefused(err) || isUnavailable(err), err
 	}
 	defer func() { _ = tx.Rollback(ctx) }() // Also if work panics. A failed rollback closes the connection.
+	if isCheckSeparate && !resetsRole && current.pool.hasRestrictedRole.Load() {
+		// This can be the connection that has found the role guarded.
+		if _, err := tx.Exec(ctx, "SET LOCAL ROLE NONE"); err != nil {
+			return isUnavailable(err), err
+		}
+	}
 	if current.restartCount != current.pool.restartCount.Load() {
 		return true, errRestarted
 	}

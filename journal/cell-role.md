@@ -63,6 +63,6 @@ Aurora's error for `pg_stat_get_wal_receiver()` is `feature_not_supported` (dali
 
 ## Left open
 
-- The role had `REPLICATION`, which [a second login](bug-table-owner-obtains-cell-role.md) now has.
+- The role had `REPLICATION`, which [a second login](bugs/table-owner-obtains-cell-role.md) now has.
 - An administrator with `CREATEROLE` and no superuser cannot be relied on to grant `REPLICATION`, so it gets no role of its own.
 - A superuser that writes a fenced table runs the role's trigger function, and a superuser's materialized view or foreign key over an application's table is still planned as the superuser.

@@ -67,7 +67,7 @@ Reads from outside `shared_buffers`, per page of a table with UUID keys, a tenan
 
 **Once per purpose, which would be 2, is missed, and the figure still grows** until each row costs a page. A statement that moves 128 MB is the limit of this approach.
 
-I worked through chunks of heap pages again, and did not build them. The first obstacle has a solution: a chunk skips rows that are newer than the export, so only a key's first change can race with a chunk, and a round
+I worked through chunks of heap pages again, and built them only [later](physical-scan.md). The first obstacle has a solution: a chunk skips rows that are newer than the export, so only a key's first change can race with a chunk, and a round
 need only defer each key until the chunks in flight at its arrival have committed. But frozen rows make the test of `xmin` inexact, and the comparison, the audit and a revert each need a second kind of range, on the other cell.
 
 ## Arrays in index conditions

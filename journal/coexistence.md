@@ -41,3 +41,15 @@ A drain skips the tenant. Deleting its route needs a fence transition that lets 
 ## The sequence ledger
 
 12,000 sequences exceeded etcd's 1.5 MiB. With gzip, 40,000 generated entries take 1,058,442 bytes. This raises the limit and does not remove it.
+
+## pg_repack, pg_partman and TimescaleDB
+
+pg_repack's work table has the tenant column, so the event trigger fenced it, and its copy of a fenced row failed. Exempting every table in a schema that an extension owns was rejected: an application's table there would
+silently stop moving. Only the names `repack.table_OID` and `repack.log_OID` are exempt. Its `ENABLE ALWAYS` trigger would have stopped the rounds and voided all verification; it is recognized by its library, which only a superuser can name.
+
+pg_partman's detached partitions have tenants' rows, so leaving them behind by default was rejected, and so was a pattern such as `event_p*`, which also matches `event_participants`. The plan prints each name. The list does not grow, since later partitions are detached on both cells.
+
+`partition_data_time` failed under `cellshift migrate`, because a DELETE beside an INSERT looks like an UPDATE that changes a row's partition and tenant. The exact test, whether the transaction has a write lock on a partitioned ancestor,
+would read the lock table for each row. The fence reads the call stack instead.
+
+Neither Debian nor conda-forge had TimescaleDB, so support could not be tested, and the refusal is tested against a stand-in for its catalog table.

@@ -170,7 +170,7 @@ A replay must find equal rows, which the hot row prevents when it has a queue; t
 
 ## Result
 
-[The figures](../docs/performance.md#near-a-cells-capacity) are of nine installations at once, with 306 cutovers.
+[The figures](figures.md#near-a-cells-capacity) are of nine installations at once, with 306 cutovers.
 
 | Goal | 1,300 writes/s | 2,000 | 2,000, smaller pool |
 |---|---|---|---|

@@ -6,7 +6,7 @@ The drain record and the seal waited until every streaming standby had replayed 
 therefore failed every attempt, each after freezing the tenant, and the status did not name it.
 
 The wait had two purposes. A promoted standby must have the record, for which a flush is enough: a promotion ends the delay and replays
-all received WAL (tested in `internal/fence`, on PostgreSQL 15 and 18). And a reader on a standby must be refused after the seal,
+all received WAL (tested in `internal/cell/fence`, on PostgreSQL 15 and 18). And a reader on a standby must be refused after the seal,
 which needs the replay. A router does not depend on that, because each of its standby reads waits for the primary's position.
 
 ## Options

@@ -21,7 +21,7 @@ A definition has lists of owner, key and link columns, the steps of a plain pare
 composes the shortcut from those. Every other expression is a format string whose operands are columns, tables and constants. The server binds the
 operands to the catalog and calls `format`; it never reads the string. The resolver marks placeholders with NUL, which SQL cannot contain.
 
-The only remaining `replace` converts the definitions of format version 2, once. `internal/fence/testdata/golden` has the output for 18 kinds of table.
+The only remaining `replace` converts the definitions of format version 2, once. `internal/cell/fence/testdata/golden` has the output for 18 kinds of table.
 
 ## The parent chain without a SET clause
 

@@ -29,7 +29,7 @@ migration in between could generate a function that takes replica role for the o
 ## CPU time
 
 `bench/fence` with both builds side by side, alternating in each round, on an idle 32-core machine. Medians as a multiple of the unfenced CPU time: before (92b1775), and after (5ed6d7e), which also has a changed read guard.
-Writes have three rounds, and the mixed load five or seven. [performance.md](../docs/performance.md#what-it-costs-a-cell) describes the applications.
+Writes have three rounds, and the mixed load five or seven. [figures.md](figures.md#what-it-costs-a-cell) describes the applications.
 
 | | Goal | pgbench | pgx, 400 tables | ActiveRecord |
 |---|---|---|---|---|

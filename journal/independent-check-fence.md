@@ -49,7 +49,7 @@ were expected to stop the apply, but the mover replaces the copy's.
 
 | Test | Verdict |
 |---|---|
-| `TestCheckCell`, and those of internal/fence and internal/catalog | As strict or stricter |
+| `TestCheckCell`, and those of internal/cell/fence and internal/schema/catalog | As strict or stricter |
 | expressions_test.go, isolate_test.go | As strict about the superuser and the owner's settings. They no longer require that `RESET ROLE` keeps the owner, which the cell's role does not promise. |
 | owner_settings_test.go | Weaker in the same way, and it no longer requires that the function runs as the owner. expressions_test.go still does. |
 | `TestAlternatingRulesReuseCachedPlans` | Failed once under load, with 24 plans. The likely cause is other tests' DDL overflowing the shared server's invalidation queue. It and the count of a bulk statement's lookups now have their own servers. |

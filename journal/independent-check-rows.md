@@ -68,7 +68,7 @@ A lost marker is the only finding which says that the owner has lost commits.
 | `TestMoveToThirdCellEndsTheReverseJobAndPurgeDeletesBothCopies` | As strict. Only the audits' results were added. |
 | `TestRandomSchemaMatchesOracle` | Stricter: the same oracle, and then a revert and audits. `dangling: true` admits the schemas that it had before. |
 | `test/faults`, `test/promises`, `test/checker`, `internal/local` | Stricter: a neighbour's error needs a recorded outage. No limit was raised. The seeds draw other schedules, from more operations. |
-| `test/move`, `test/collisions`, `internal/fence` | As strict or stricter. The test of format version 1 went with that migration, and the upgrade race now starts from version 2. |
+| `test/move`, `test/collisions`, `internal/cell/fence` | As strict or stricter. The test of format version 1 went with that migration, and the upgrade race now starts from version 2. |
 | `TestRegistrationOfTenantsTablesAndCells` | Its duplicate key is now refused, which `TestDuplicateTenantKeys` checks. |
 | `test/fieldfailures`: the unvalidated check, synchronized rows, the verifier's kinds | They follow changed behaviour, with assertions that are as exact. |
 

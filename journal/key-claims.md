@@ -23,7 +23,7 @@ None of the first five was built.
 | Refuse every dangling row during an import | One line, but it fails neighbours' valid writes for hours. |
 | An advisory lock per key | A chunk has more keys than the lock table. With buckets, any long transaction of a neighbour stops the rounds. |
 | `FOR KEY SHARE` on the parent, as a foreign key does | Covers 4 and 5, but adds waits and deadlocks to an application that has none. |
-| **Three checks, each on the rare side of its race** | Chosen; `internal/fence/sql/claims.sql` |
+| **Three checks, each on the rare side of its race** | Chosen; `internal/cell/fence/sql/claims.sql` |
 
 - **Parents** (2, 3). A constraint sees uncommitted rows and ignores snapshots, so the neighbour inserts and deletes a probe in `detached_parent`.
   With a unique index, two streams that record one key would wait for each other. So it is an exclusion constraint on ranges:

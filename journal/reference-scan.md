@@ -55,7 +55,7 @@ Pages from `pg_stat_statements`, PostgreSQL 18. The first row has 400,000 notes 
 The sample saves little at this size, where most tables have at most two ranges. With fewer pages, the search still took about 3 s of execution on a loaded machine.
 A statement of index lookups still touches up to 170,000 pages, about three for each key of its range.
 
-All changes together, with [this command](../docs/performance.md#against-plain-copy), in alternating runs on a quiet host:
+All changes together, with [this command](figures.md#against-plain-copy), in alternating runs on a quiet host:
 
 | | Before | After |
 |---|---|---|
@@ -134,7 +134,7 @@ What still grows before the copy: the sample from which chunks are planned, 0.6%
 
 ### What is left against plain COPY
 
-With [this command](../docs/performance.md#against-plain-copy), in alternating runs of 1 GB on a quiet host:
+With [this command](figures.md#against-plain-copy), in alternating runs of 1 GB on a quiet host:
 
 | | Seconds |
 |---|---|

@@ -23,6 +23,11 @@ transaction ID in a long copy, so its session freezes it.
 With 200 MB moved into a volume of 96 MB, without a capacity, the move failed by itself and left 7.8 MB in use.
 None of a resident's 30 writes, one a second, was refused. Before, they still failed after 30 s and after the abort.
 
+The reserve was first released as soon as the run was cancelled. The backends of the other chunks then still wrote the rows in their socket buffers.
+On an overloaded machine they consumed the whole reserve of 2.6 MB in 2 of 32 moves, and the vacuum could not create the visibility map.
+The reserve's session now ends the import's transactions before it closes. With a leased session that fills every free page, the abort left 0 of 24 MB free before, and 24 MB now. The reserve stayed whole in 30 of 30 further moves.
+A resident that fills the released reserve still defeats the vacuum. The vacuum also waits for Cellshift's own snapshots now, which can keep the deleted rows as well.
+
 ## Spool
 
 The slot retains a transaction until all of it is read, and so also the WAL of spooling it. One transaction of 5 million rows wrote 1,094 MB of WAL:

@@ -60,3 +60,9 @@ Three alternating runs of 0e62bd1 and of 628cd83, which also has the hand-overs 
 | Extended | 0.49, 0.75, 0.59 | 0.71, 0.79, 0.83 |
 
 The host withheld 14% of the processors' time in the first run of 0e62bd1.
+
+## A later profile
+
+With prepared reads on one core of a loaded machine, the kernel had 65% of the router's time. The router's own code had 17%, with no function above about 1%, which suggests cache misses rather than instructions.
+Map lookups had about 5%, of which those of `client_encoding` and `restrict_nonsystem_relation_kind`, at most 2%, were removed. Single runs before that gave 0.82 of PgBouncer's throughput with the extended protocol and 0.92 with the simple one.
+The empty read after a response stays: a pipelining client's data can arrive before the poller is reset, so the backend's method would miss it. io_uring was not built.

@@ -94,3 +94,25 @@ and had 171 MB less than 25 s later. That needs an explicit collection, since an
 
 `perf` on one core: 85% kernel, 73% in `sendto`, and 36% in waking the receiver. Yielding once more before a send to a client, also after it, or never gave means
 of 17.8, 18.1 and 17.9 thousand queries/s against 16.6, and PgBouncer 22.1, in six runs at a load average of 140. The runs of each overlap, so nothing was changed.
+
+## A cheaper hand-over
+
+With [few backends](pool-size.md), most requests follow a hand-over. Thousands of instructions on PostgreSQL 15, from callgrind:
+
+| Part | Before | Now |
+|---|---|---|
+| `BEGIN` and `COMMIT` | 28 | 28 |
+| The check, with the seed | 136 | 59, with the reset of the role and the locks |
+| That reset, as a statement of its own | 33 | |
+| `RESET ALL`, `DISCARD SEQUENCES` | 20 | 20 |
+| `CLOSE ALL`, in place of the check's `pg_cursor()` | | 8 |
+| **Total** | **216** | **114** |
+| Each setting of the client, beside 14 for their statement | 15 | 8, if it is ASCII |
+
+The check's cost was the initialization of subplans that never ran. They are now in a function, which a cheap test calls. In `test/budgets` on PostgreSQL 18, a prepared read with a
+hand-over fell from 384 to 214, against 95 without one. Only code that names `PREPARE` or `HOLD`, or that cannot be read, now causes the list of prepared statements; before, any advisory lock or temporary table did.
+
+Skipping the reset after statements that seem harmless was rejected. New code can precede its analysis by 3 s, so a skip needs a version check in a transaction of its own. That costs about 60, and makes the separation of clients depend on a prediction.
+
+**`SET`** was followed by a scan of `pg_settings`, 5.4 million instructions, of which preparing it would save a tenth. A transaction of only `SET` statements now reads those names, for 25,000 each, and nothing for a setting that the server reports.
+Comparing all values with their defaults would cover `set_config` too, but cannot tell an assignment of the default from a reset.

@@ -33,8 +33,9 @@ A later run minimized each differing session, also with standby reads. Of 3,738 
 | 1 | An isolation level after a `Parse` succeeds instead of failing, because the request is repeated on the primary. |
 
 A first run with standby reads also showed `transaction_read_only` as `on`, which was then left out of the comparison, and 25006 for `NOTIFY` in a READ ONLY transaction.
-`clients/guard-changes-implicit-transaction` shows the needless errors. A `CALL` that directly follows `COMMIT` or `ROLLBACK` now gets its guard in a transaction of its own, like one that begins a request, at one more round trip.
-The isolation level after `NOTIFY` or `LISTEN` is still an expected failure, and no fix was built. Any guard takes the snapshot. Without one, a stale route would fail the commit of `BEGIN; NOTIFY` with 40001, where the router now repeats the statement.
+`router/guard-changes-implicit-transaction` shows the needless errors. A `CALL` that directly follows `COMMIT` or `ROLLBACK` now gets its guard in a transaction of its own, like one that begins a request, at one more round trip.
+Any guard takes the snapshot, so `LISTEN` and `NOTIFY` now have none before them, unless they are a whole transaction. They act only at the commit, which has one. As with `LOCK`, a route that is stale for a few milliseconds then fails the commit with 40001,
+and a router without controllers confirms the owner first, in one more round trip. `TestIsolationLevelCanFollowListenAndNotify` covers it.
 
 ## The timeout of `TestRandomChangesOfTenantEqualADirectConnection`
 

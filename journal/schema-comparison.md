@@ -22,7 +22,7 @@ The hard part is that PostgreSQL's text for one definition is not stable:
 | Compare `pg_node_tree` | Not built: it has OIDs, and its format changes with every version. |
 | Let the target parse and print both texts, twice, in temporary objects that are rolled back | Chosen. One mechanism for checks, defaults, policies, views, triggers, rules and SQL bodies, in one round trip, and only for objects whose text differs. |
 
-`go test ./internal/schemadiff -run none -bench .` has 400 tables, each with a check whose text differs, which is the worst case for that step.
+`go test ./internal/schema/schemadiff -run none -bench .` has 400 tables, each with a check whose text differs, which is the worst case for that step.
 The range of three runs on PostgreSQL 18, on a 32-core machine with a load average of about 100:
 
 | Step | Time |

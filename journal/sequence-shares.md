@@ -1,5 +1,7 @@
 # Sequence shares
 
+The shares have since become [the limits of their sequences](sequence-limits.md).
+
 ## Problem
 
 New IDs must not collide on any two cells, a tenant's `int8` IDs must keep increasing after a move, `int4` columns

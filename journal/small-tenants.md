@@ -76,3 +76,25 @@ The same scenario with 32 tenants, 8 at a time, and the benchmark's foreign keys
 | Both cells' CPU-seconds per tenant | 6.4; 5.8; 5.6 | 5.2; 5.0; 5.0 | 1.6; 1.4; 1.3 |
 
 The gain of 12% is mostly on the source, so mostly that of the reference checks; the control connections were not timed alone. With the mover's 0.7 CPU-seconds, 32 busy cores would move 20,000 tenants an hour, which is still short of twice `hybrid`.
+
+## A third profile, by pages
+
+`pg_stat_statements` for four moves of about 20,000 rows, between cells of 700,000 rows in 400 tables.
+
+| Finding | Change | By itself |
+|---|---|---|
+| The search for referrers used merge joins, which read every tenant's rows by index | `enable_mergejoin = off` for it | 88,681 pages to 8,046 for the largest statement |
+| Preflight's sample of the references was the whole tenant, seconds before the chunks' check | A small tenant of a wide schema omits it, and fails at a violation instead of waiting | 540 filter statements to 266 |
+| Each name compiled a regular expression for each pattern of the tenancy file | A plain comparison | Not isolated |
+
+| One 32-core virtual machine, 64 tenants, alternating | Before | After | `hybrid-1` |
+|---|---|---|---|
+| Tenants per hour | 8,227; 9,506; 9,208 | 10,777; 10,679; 10,571 | 13,320; 14,581; 13,356 |
+| The source's CPU-seconds per tenant | 3.9; 3.5; 3.5 | 2.4; 2.5; 2.5 | 0.7 |
+| The target's | 3.1; 2.6; 2.6 | 2.5; 2.6; 2.6 | 0.7 |
+
+The two commits also differ in the router's guard and in compressed WAL. **The goal is still missed, at 0.8 times `hybrid`.** With warm sessions the rest is flat: the catalog's digests are 12% of the statement time, the two comparisons 11%,
+the sequences' preparation 7%, and the copy 20%. An idle reverse job takes about 0.05 cores in all.
+
+Not built: sharing a preparation of the sequences with a move that starts later, which would miss explicit IDs that were inserted just before that move.
+A wrong guess was that the checksums' planning is expensive. It is 0.2 ms for a table that the session knows, and about 1 ms otherwise, so only a short batch pays for it.

@@ -106,4 +106,75 @@ The stand-in needs the whole machine. It leaves about 30% of the CPU idle withou
 
 ## 50 GB after the fixes of correctness
 
-Two runs on an idle machine did not get past preflight: [the routers saturated the cells](bug-many-routers-saturate-cell.md) before the move.
+Two runs on an idle machine did not get past preflight: [the routers saturated the cells](bugs/many-routers-saturate-cell.md) before the move.
+
+## 50 GB behind 200 routers, without the collapse
+
+afa9ad7f, `-reads 2000 -tables 100`, both cells prepared by hand; the source and both logs on tmpfs. A few compilations of about 20 s overlapped the seeding and the first control.
+**It did not finish: the machine's memory ran out 6.5 minutes into the move, at 1.4% of the rows.**
+
+- **The routers no longer saturate the cells.** A third of the CPU was idle, and all clients were on schedule in each sample of the move that was read. No request failed.
+  The longest write took 2.4 s, against 0.6 s in the control; when that happened was not examined, and memory was nearly gone at the end.
+- **Memory.** 885 application backends had 33 GB of private memory and 7 GB of page tables, and the 205 processes of Cellshift 5.4 GB. Both were still growing.
+  Lowering `max_wal_size` during the run, from 16 GB on each cell to 5 and 7 GB, and deleting the recycled segments gained 20 GB, or five minutes.
+  The source's tables also grow by about 0.4 GB a minute. So this machine needs fewer or smaller backends for the run.
+- **Preflight took 128 s,** most of it for the source's first search for rows that violate a foreign key, which precedes the copy.
+- **The copy ran at 2.4 MiB/s,** or four hours for the tenant. The throttle charged the move with 40 MiB/s of evicted dirty pages on the source.
+
+### The source's evictions are its clients'
+
+A tenant of 6 GB, `shared_buffers` of 512 MB and a third of the load showed the same. `pg_stat_get_backend_io` gave the sessions' shares, in single samples of 8 to 20 s:
+
+| Source, MiB/s | Read by the mover | Read by clients | Dirty pages written |
+|---|---|---|---|
+| Copy, as throttled | 79 | 86 | 69 |
+| Paused | 0 | 68 | 65 |
+| Copy, without that limit | 182 | 111 | 70 |
+
+The throttle attributes to a move what exceeds the rate of its first window. The clients' rate of evictions is not steady, however: it is near zero while the buffers are clean, as after a checkpoint.
+An excess of about the allowance is then a stable point at any budget. A reader makes a dirty page leave earlier, but it is written once either way, so a source no longer has this limit.
+The copy went from about 16,000 to 60,000 rows a second, in one run each, the second on a loaded machine. A target's clients can mislead the throttle in the same way; that was not seen.
+
+My first guess was that the mover's own sessions wrote nothing. They wrote half of those pages, because a victim buffer is anybody's.
+
+The next limit is the allowance for page reads: the mover reads about eight bytes of the source for each one that it copies.
+
+## 50 GB behind 200 routers: finished
+
+Commit 40e848c3, with `-reads 2000 -tables 100`, the source and both logs on tmpfs, and the target's tables on disk. [The manual](../docs/performance.md#50-gb-behind-200-routers) has the third run's command and figures.
+A pilot with 1 GB had shown that the machine [does not carry](figures.md#what-the-machine-carries) the neighbours' full 11,333 writes/s.
+
+| Run | Neighbours' writes/s | MultiXact buffers | Result |
+|---|---|---|---|
+| 1 | 5,000 + 2,500 | Default | The host began to withhold 10% to 25% of the CPU during the source's control. The tenant was 37 s behind after one minute of preflight, with 220 backends in `BufferContent`, and 24 GB of memory were left. Stopped. |
+| 2 | 2,000 + 1,000 | Default | Both controls were on schedule. The tenant fell 0.9 s behind at the start of the move and recovered. It fell behind again 25 s into the copy, and then lost half a second each second, with 37% of the CPU idle and 110 backends waiting for MultiXact buffers. Stopped. |
+| 3 | 2,000 + 1,000 | 256 and 64 MB | **Finished.** The tenant was on schedule in 237 of 238 samples, and 17 ms behind in the other. No request failed, and the history was right. Mean steal time was 2.6%. |
+
+**The collapse has a trigger and a sustaining cause.** Any stall gives each of the 200 routers a writer of the tenant. All lock the same root row for their foreign keys, so each lock creates a MultiXact of up to 200 members,
+and PostgreSQL's default of 32 buffers holds a few hundred of those. That explanation rests on wait events and on one run each way; what caused run 2's second stall was not found. I tried to confirm it by restarting run 2's source
+with larger buffers, and lost three minutes: `local start` reported the stopped server as running, probably because the benchmark had not reaped it.
+
+My wrong guess was that a load which carries a 1 GB move also carries 50 GB. The pilot had no steal time, and lasted 100 s.
+
+### Where the time went
+
+The limit is about **460 s**: parallel `COPY` with a subscription moves 108 MB/s on such a machine, with cached indexes and without verification. The flip came after **1,364 s, or three times that.** Progress was sampled every 10 s.
+
+| Phase | Duration, s | Half, 90% and all, in s since the move's start | User, system, idle, I/O wait, steal, % | Cores: source, target | The move's sessions |
+|---|---|---|---|---|---|
+| Without a move | | | 35, 18, 47, 0, 1 | 6.6, 2.4 | |
+| Preflight | 34 | | 40, 19, 40, 0, 1 | 8.7, 2.1 | Serial; mostly the searches for violated foreign keys |
+| Copy, throttled | 416 | | 43, 19, 38, 0, 1 | 7.6, 4.0 | Target: 2.1 running. They waited for the WAL allowance. |
+| Copy, five streams | 824 | Rows: 683, 1,194, 1,275 | 46, 19, 32, 1, 2 | 7.7, 5.5 | Target: 3.9 running, 0.6 on disk. Source: 1.4 running. |
+| The rest of the verification, and `ready` | 52 and 38 | Chunks: 1,004, 1,295, 1,326 | 40, 18, 39, 1, 3 | 7.0, 4.2 | Target: 1.3 running, 1.1 on disk |
+| Audit, eight streams | 170 | Chunks: 1,486, 1,526, 1,534 | 45, 22, 25, 7, 1 | 5.1, 8.5 | Source: 2.5 running. The disk read 316 MB/s. |
+| Purge, eight streams | 852 | Rows: 1,938, 2,289, 2,339 | 36, 18, 40, 1, 4 | 4.8, 5.4 | Source: 2.3 running, 3.1 in `BufferContent` |
+
+No phase has a long tail. The streams were busy once the throttle was lifted, so the next gain is less work for each row, and not more coordination.
+
+- **The throttle starts at its goal and loses it.** It copied 54 MB/s for 90 s. After one episode in which the target's commits waited for `WALWrite`, it fell to 14 MB/s, and regained only 28 in five minutes. `--deadline 15m`, tried for a minute, changed nothing visible.
+  Five unthrottled streams then copied 70 MB/s until the verification of the large tables began, with every client on schedule. Why the budget stayed low was not examined.
+- **`ready` took 38 s.** The gates were evaluated more than ten times, alternating with waits for spooled changes. The gate for logins alone took 1 s.
+- **The purge's streams wait for each other,** in `BufferContent`; the page was not identified. Each level's vacuum then runs alone.
+- **Memory:** at least 10 GB stayed available, with at most 287 and 375 connections. The mover had 286 MB, and the slot retained at most 427 MB. The target wrote 109 GB of WAL, its clients' included.
+- **The benchmark** counts the purge in `cutover_command_*` and in the period of `cutover_*_stall_*`, and prints no pause, if a run ends with one. The pause here is from `move status`.

@@ -4,7 +4,7 @@
 
 [The throttle that followed the routers' p99](throttle.md) moved 11 GiB at 12 MB/s and still tripled the p99 of the target's neighbours. A p99 over half a second is mostly noise,
 so the budget sank to its floor. The stalls came from new WAL segments, the kernel's writeback and checkpoints, which a lower rate does not remove.
-Its last commit is 762f962; `internal/mover/throttle` there has its controller and its simulation.
+Its last commit is 762f962; `internal/cell/throttle` there has its controller and its simulation.
 
 ## The control law
 

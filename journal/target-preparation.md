@@ -17,3 +17,9 @@ The remedies are settings of the server, which a mover's role may not change.
 
 The factor of six and the minute between checkpoints were not tuned here. No run had indexes so large that the factor decided the size.
 The cost of the last decision is that a target with default settings and a fast disk is slower than it need be, until it is prepared.
+
+## Counting the segments
+
+The rule assumed that a server keeps no segment beyond `min_wal_size`. It keeps as many as its recent checkpoints needed, and in a prototype the creation stopped once those existed.
+The control loop now lists the segments ahead of the server's position every 2 s. That helps a cell with a large `max_wal_size` and a small `min_wal_size`, and was not timed.
+It does not help the default of 1 GB, whose checkpoints have the same limit: with the limit lifted, a copy reached 25 MB/s and raised the residents' write p99 from 17 to 202 ms.

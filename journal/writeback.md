@@ -65,7 +65,7 @@ remote run $dataset -moves 1 -purge-every 1 -interval 1s -control 45s -long-writ
   -writes 200 -reads 400 -neighbour-writes 500 -neighbour-reads 1000 -source-load 1.5
 ```
 
-[The performance page](../docs/performance.md#off-a-busy-cell-with-the-default-throttle) has the results. The capacity gave a `max_wal_size` of 9.4 to 9.9 GiB, whose segments did not exist yet. The first schema is the one that the variants ran on.
+[figures.md](figures.md#off-a-busy-cell-with-the-default-throttle) has the results. The capacity gave a `max_wal_size` of 9.4 to 9.9 GiB, whose segments did not exist yet. The first schema is the one that the variants ran on.
 The history checks passed in the nine runs that reached their cutover. The table with large indexes is `notes` of `-tables 8 -rows 12000000`, with further indexes on `title` and `body`, and `shared_buffers` of 256 MB.
 It was stopped at 91%, without percentiles, and a second table shared its budget.
 

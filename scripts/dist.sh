@@ -15,7 +15,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 
 # build_binary OS ARCH OUTPUT_FILE
 build_binary() {
-  CGO_ENABLED=0 GOOS=$1 GOARCH=$2 go build -trimpath -ldflags "-s -w -X main.releaseVersion=$version" -o "$3" ./cmd/cellshift
+  CGO_ENABLED=0 GOOS=$1 GOARCH=$2 go build -trimpath -ldflags "-s -w -X github.com/cellshift/cellshift/internal/util/buildinfo.release=$version" -o "$3" ./cmd/cellshift
 }
 
 common_directory=$staging_directory/common

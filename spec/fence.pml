@@ -1,6 +1,6 @@
 /*
  * The cells: one tenant's fence row on each of two cells, and its changes of state.
- * Each inline is one SQL function of internal/fence/sql/transitions.sql, and is called
+ * Each inline is one SQL function of internal/cell/fence/sql/transitions.sql, and is called
  * inside a d_step, because the function runs under the tenant's lease lock.
  * It sets `ok` to the result of its compare-and-swap.
  */

@@ -1,5 +1,5 @@
 /*
- * The round ledger (internal/mover/ledger, internal/fence/sql/ledger.sql). It discharges an assumption
+ * The round ledger (internal/cell/checkpoint, internal/cell/fence/sql/ledger.sql). It discharges an assumption
  * of cutover.pml, that the final round makes a verified copy complete, for a mover that can drop
  * rounds and spooled keys, and cells that can return to a copy of their disk.
  *
@@ -23,6 +23,8 @@
 #define SIGNATURE_HAS_ID 8      /* a verification holds only for the ledger under which it was made */
 #define VERIFICATION_MARKER 9   /* the target records the marker of a round whose snapshot verifies chunks */
 #define TRANSFER_MARKER 10      /* the target records a round's marker in the commits that write its rows */
+#define EVICTION_MARKER 11      /* a chunk that evicts a row records a marker which follows the spooled key */
+#define LATEST_MARKER 12        /* a round does not replace a later marker by its own */
 #ifndef REMOVED
 #define REMOVED NO_GUARD
 #endif
@@ -61,6 +63,7 @@ byte write_count, fault_count, ledger_count;
 #define CELLS_AGREE (source[0].ledger_id == target[0].ledger_id && GUARD(TARGET_BEHIND, target[0].round >= source[0].round) \
     && GUARD(SOURCE_MARKER, target[0].marker != LOST) \
     && GUARD(SPOOL_COUNT, source[0].spooled_count == COUNT(source[0].spool)))
+#define ROUND_MARKER (REMOVED == LATEST_MARKER -> marker : MAX(target[0].marker, marker))
 #define HAS_NO_GAP GUARD(ROUND_GAP, target[0].round >= released_round)
 
 inline copy_source(to, from) {
@@ -128,6 +131,14 @@ init {
         target[0].rows = source[0].rows; target[0].verified_id = target[0].ledger_id
     }
 
+    /* A chunk, whose snapshot follows every marker, evicts a verified row. It counts as a fault, to bound the search. */
+    :: d_step {
+        is_running && IS_VERIFIED && (target[0].rows & 1) && fault_count < MAX_FAULTS ->
+        fault_count++; target[0].rows = target[0].rows & ~1; spooled_keys = spooled_keys & ~1;
+        source[0].spooled_count = source[0].spooled_count + COUNT(1 & ~source[0].spool); source[0].spool = source[0].spool | 1;
+        target[0].marker = (REMOVED == EVICTION_MARKER -> target[0].marker : NEW_MARKER)
+    }
+
     /* A round. */
     :: d_step {
         is_running && stage == IDLE && last_round < MAX_ROUNDS && (queue | source[0].spool) != 0 ->
@@ -137,12 +148,12 @@ init {
     :: d_step {
         stage == TAKEN ->
         apply_keys(logged_keys | spooled_keys); stage = APPLIED;
-        target[0].marker = (REMOVED == TRANSFER_MARKER -> target[0].marker : marker)
+        target[0].marker = (REMOVED == TRANSFER_MARKER -> target[0].marker : ROUND_MARKER)
     }
     :: d_step {
         stage == APPLIED ->
         if
-        :: HAS_NO_GAP -> target[0].round = last_round; target[0].marker = marker; stage = RECORDED
+        :: HAS_NO_GAP -> target[0].round = last_round; target[0].marker = ROUND_MARKER; stage = RECORDED
         :: else -> end_run()
         fi
     }

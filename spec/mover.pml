@@ -1,6 +1,6 @@
 /* The mover's two jobs. A process holds one lease, and does not learn that it was superseded until a step fails. */
 
-/* One round (internal/mover/transfer): read the logged keys from the source, then write them to the target. */
+/* One round (internal/data/transfer): read the logged keys from the source, then write them to the target. */
 inline read_source() {
     snapshot_is_current[lease] = primary[source].complete && log_is_complete[lease]
 }

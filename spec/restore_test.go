@@ -16,11 +16,6 @@ func TestRestoredSourceIsNotConfirmedWithoutItsSeal(t *testing.T) {
 	checkModelAndGuards(t, "confirmation.pml")
 }
 
-func TestStandbyPassesNoGuardAfterTheCommit(t *testing.T) {
-	t.Parallel()
-	checkModelAndGuards(t, "standby.pml")
-}
-
 // checkModelAndGuards requires that model keeps its invariants, and that it violates them without any one of its guards.
 func checkModelAndGuards(t *testing.T, model string) {
 	report := runVerifier(t, model, nil)

@@ -8,9 +8,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 )
 
 const (
@@ -49,7 +49,7 @@ const (
 
 type captureCase struct {
 	name                                           string
-	tenantShare                                    float64
+	tenantFraction                                 float64
 	transactionCount, updatedRowCount, bodyRepeats int
 }
 
@@ -122,7 +122,7 @@ func measureCapture(ctx context.Context, options options, cells cells, current c
 	}
 	var sessions [][]string
 	for session := range streamCount {
-		operands := []any{session, transactionCount / streamCount, current.tenantShare, rowCount, options.scaleCount(current.updatedRowCount), current.bodyRepeats}
+		operands := []any{session, transactionCount / streamCount, current.tenantFraction, rowCount, options.scaleCount(current.updatedRowCount), current.bodyRepeats}
 		for number := range itemTableCount {
 			operands = append(operands, fmt.Sprintf(changeSQL, number, current.bodyRepeats))
 		}
@@ -143,7 +143,7 @@ func measureCapture(ctx context.Context, options options, cells cells, current c
 		return nil, err
 	}
 	err = cells.useApplier(ctx, func(applier *transfer.Applier) error { return compareTables(ctx, applier, "") })
-	thousandChanges := 2 * float64(transactionCount) * current.tenantShare / 1000
+	thousandChanges := 2 * float64(transactionCount) * current.tenantFraction / 1000
 	return []figure{
 		{"rows", float64(result.rowCount) / 1000}, {"log_mb", toMegabytes(writing.walBytes)}, {"writer_cpu_s", writing.cpuSeconds},
 		{"decode_ktx/s", float64(transactionCount) / 1000 / result.decodeSeconds}, {"sender_cpu_s", result.walsenderSeconds},

@@ -9,13 +9,14 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/cell/replorigin"
+	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/data/verify"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/local/freeport"
 	"github.com/cellshift/cellshift/internal/local/postgres"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/mover/verify"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -73,7 +74,7 @@ func (side *endpoint) getDSN() domain.DSN { return side.GetAdminDSN(database) }
 func (side *endpoint) resetDatabase(ctx context.Context) (err error) {
 	if side.conn != nil {
 		// Origins outlive their database, and the server has few.
-		if err := errors.Join(side.waitForSessions(ctx), transfer.DropIdleOrigins(ctx, side.conn)); err != nil {
+		if err := errors.Join(side.waitForSessions(ctx), replorigin.DropIdleOrigins(ctx, side.conn)); err != nil {
 			return err
 		}
 		pg.Close(side.conn)

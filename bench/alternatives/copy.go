@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/chunk"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/data/chunk"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -84,9 +84,12 @@ func copyWithChunkSnapshots(ctx context.Context, run *copyRun, applier *transfer
 				}
 				break
 			}
-			batch := tracker.TakeCopyBatch()
+			task, err := tracker.TakeCopyTask(ctx)
 			streams.Go(func() error {
-				return tracker.Copy(ctx, batch, func(byteCount int) error { return run.paceBytes(ctx, byteCount) })
+				if task == nil || err != nil {
+					return err
+				}
+				return task.Copy(ctx, func(byteCount int) error { return run.paceBytes(ctx, byteCount) })
 			})
 		}
 		progress := &cellshiftv1.Progress{}

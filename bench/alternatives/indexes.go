@@ -70,7 +70,7 @@ func measureIndexBuild(ctx context.Context, options options, binary, moverArgume
 		return nil, err
 	}
 	defer api.Close()
-	_, err = api.Operator.ApplyTenancy(ctx, &cellshiftv1.ApplyTenancyRequest{File: dataset.GetTenancyFile()})
+	_, err = api.Operator.ApplyTenancy(ctx, &cellshiftv1.ApplyTenancyRequest{File: append(dataset.GetTenancyFile(), "unguarded_roles: [app]\n"...)})
 	err = errors.Join(err, dataset.Seed(ctx, dsns))
 	for number := 1; number <= 2 && err == nil; number++ {
 		err = executeInParallel(ctx, cluster.GetAppDSN(number), statements)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/cellshift/cellshift/bench/internal/harness"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 const (

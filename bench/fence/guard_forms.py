@@ -28,6 +28,11 @@ CREATE TYPE label AS ENUM ('7');
 CREATE DOMAIN checked AS bigint CHECK (pg_relation_is_updatable('1'::regclass, false) IS NOT NULL);
 CREATE DOMAIN compared AS bigint CHECK (pg_sequence_last_value('generation') = VALUE OR check_again());
 CREATE DOMAIN tenant AS text CHECK (set_config('cellshift.checked_tenant', set_config('cellshift.tenant', VALUE, false), false) IS NOT NULL);
+CREATE DOMAIN one_setting AS text CHECK (set_config('cellshift.tenant', VALUE, false) IS NOT NULL);
+CREATE DOMAIN locked AS text COLLATE "C"
+    CHECK (pg_advisory_xact_lock_shared(1, hashtext(VALUE)) IS NOT NULL AND pg_relation_is_updatable('1'::regclass, false) IS NOT NULL);
+CREATE DOMAIN locked_tenant AS text COLLATE "C" CHECK (set_config('cellshift.checked_tenant', set_config('cellshift.tenant', VALUE, false), false) IS NOT NULL
+    AND pg_advisory_xact_lock_shared(1, hashtext(VALUE)) IS NOT NULL AND pg_relation_is_updatable('1'::regclass, false) IS NOT NULL);
 """
 
 KEY, GENERATION = b"12", struct.pack("!q", 7)
@@ -52,6 +57,11 @@ FORMS = {
     "first: no guard": Form(),
     "first: executed, assigns the tenant": Form(format_executed("$2", "WHEN set_config('cellshift.tenant', $1, true) IS NULL THEN true"), CHECK_ARGUMENTS, is_executed=True),
     "first: Bind, assigns both settings": Form("SELECT WHERE is_current(7)", (KEY,), "tenant"),
+    "first: Bind, assigns one setting": Form("SELECT WHERE is_current(7)", (KEY,), "one_setting"),
+    "first: Bind, takes the lock": Form("SELECT WHERE is_current(7)", (KEY,), "locked"),
+    "first: Bind, assigns both and locks": Form("SELECT WHERE is_current(7)", (KEY,), "locked_tenant"),
+    "first: empty statement, assigns both": Form("", (KEY,), "tenant"),
+    "first: Bind with a text parameter": Form("SELECT WHERE is_current(7)", (KEY,), "text"),
     "first: Bind": Form("SELECT WHERE is_current(7)"),
     "first: empty statement with an enum": Form("", (b"7",), "label"),
     "first: enum as a further parameter": Form(None, (b"7",), "label"),

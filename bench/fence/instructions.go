@@ -82,8 +82,17 @@ func (b *benchmark) measureInstructions(ctx context.Context, server *postgres.Se
 		return string(output), nil
 	}
 	// The fence takes the copy for a restored cell. The writes set the hint bits of the pages that both runs read.
-	const confirmationSQL = "DO $$ BEGIN IF to_regproc('cellshift.confirm_server') IS NOT NULL THEN PERFORM cellshift.confirm_server(); END IF; END $$\n"
-	if _, err := runBackend(confirmationSQL + formatWrites(tenant, longRunLength)); err != nil {
+	const confirmationSQL = "DO $$ BEGIN IF to_regclass('cellshift.confirmed_server') IS NOT NULL THEN DELETE FROM cellshift.confirmed_server; END IF; END $$\n"
+	var patchSQL string
+	if b.patchPath != "" {
+		patch, err := os.ReadFile(b.patchPath)
+		if err != nil {
+			return 0, err
+		}
+		// The backend reads one statement per line.
+		patchSQL = fmt.Sprintf("DO $$ BEGIN EXECUTE convert_from(decode('%x', 'hex'), 'UTF8'); END $$\n", patch)
+	}
+	if _, err := runBackend(confirmationSQL + patchSQL + formatWrites(tenant, longRunLength)); err != nil {
 		return 0, err
 	}
 	var totals [2]float64
@@ -106,7 +115,7 @@ func (b *benchmark) measureInstructions(ctx context.Context, server *postgres.Se
 // formatWrites returns transactionCount transactions of prepared statements, with one statement per line. It names tenant as a router does.
 func formatWrites(tenant, transactionCount int) string {
 	var input strings.Builder
-	fmt.Fprintf(&input, "SET ROLE %s; SET cellshift.tenant = %d\n", postgres.AppRole, tenant)
+	fmt.Fprintf(&input, "SET ROLE %s; SET cellshift.tenant = %d; SET cellshift.checked_tenant = %[2]d\n", postgres.AppRole, tenant)
 	parameters := strings.NewReplacer(":tenant", "$1", ":user", "$2", ":row", "$3")
 	random := rand.New(rand.NewPCG(1, 1))
 	for transactionIndex := range transactionCount {

@@ -16,7 +16,7 @@ import (
 	"syscall"
 
 	"github.com/cellshift/cellshift/bench/internal/harness"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // warmUpRound precedes the reported rounds.
@@ -25,7 +25,7 @@ const warmUpRound = 0
 type benchmark struct {
 	roundCount, clientCount      int
 	transactionCount, tableCount int
-	protocol                     string
+	protocol, patchPath          string
 	sharesCores                  bool
 	interleavesParents           bool
 	binaries                     []string
@@ -58,6 +58,7 @@ func main() {
 	flag.IntVar(&b.transactionCount, "transactions", 8000, "transactions of one run")
 	flag.IntVar(&b.tableCount, "tables", 400, "tables of the scenarios drivers, session and steps")
 	flag.StringVar(&b.protocol, "protocol", "prepared", "pgbench's protocol: simple, extended or prepared")
+	flag.StringVar(&b.patchPath, "patch", "", "instructions: a file of bench/fence/patches, which changes the measured copy of each fenced cell")
 	flag.BoolVar(&b.interleavesParents, "interleave", false, "bulk: adjacent rows have different parents")
 	flag.BoolVar(&b.sharesCores, "share-cores", false, "cpu: run the servers, proxies and clients on the same cores")
 	flag.Func("binary", "a cellshift binary to measure; repeat the flag to alternate several (default: build the working tree)", func(path string) error {

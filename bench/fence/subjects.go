@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -77,7 +78,7 @@ func (s *subject) getClientDSN(current state) domain.DSN {
 	if s.cluster == nil {
 		return s.poolerDSN
 	}
-	return s.cluster.GetTenantDSN(1, domain.TenantKey(strconv.Itoa(current.tenant)))
+	return s.cluster.GetTenantDSN(1, domain.TenantKey(strconv.Itoa(current.tenant))) + "&options=-c%20cellshift.session_tenant%3Don"
 }
 
 // dataset is the schema and the rows of each cell.
@@ -165,9 +166,21 @@ func (b *benchmark) startCluster(ctx context.Context, s *subject, options local.
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
-	return s.runCommands(ctx, []string{"tenancy", "apply", tenancyPath},
-		[]string{"cell", "add", "cell-1", "--dsn", string(s.cluster.GetAdminDSN(1))},
-		[]string{"cell", "add", "cell-2", "--dsn", string(s.cluster.GetAdminDSN(2))})
+	if err := s.runCommands(ctx, []string{"tenancy", "apply", tenancyPath}); err != nil {
+		return err
+	}
+	guardedPath := filepath.Join(s.cluster.Directory, "guarded.yaml")
+	if err := os.WriteFile(guardedPath, []byte(data.tenancyFile+"\nguarded_roles: [app]\nunique_per_cell: [\"*\"]\nsign_up_cells: [\"*\"]\n"), 0o600); err != nil {
+		return err
+	}
+	// The second cell needs sign_up_cells. The benchmark also runs earlier releases, which know none of the declarations.
+	for _, number := range []int{1, 2} {
+		if err := s.runCommands(ctx, []string{"cell", "add", string(s.cluster.GetCellName(number)), "--dsn", string(s.cluster.GetAdminDSN(number))},
+			[]string{"tenancy", "apply", guardedPath}); err != nil && !strings.Contains(err.Error(), `unknown key "guarded_roles"`) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *subject) runCommands(ctx context.Context, commands ...[]string) error {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/bench/internal/measure"
-	"github.com/cellshift/cellshift/internal/pginstall"
+	"github.com/cellshift/cellshift/internal/pg/pginstall"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -22,8 +22,13 @@ func TestScenariosRunAtSmallSize(t *testing.T) {
 		-target-tenants 5 -target-size 1MB -target-writes 50 -routers 2 -warm-up 0s -window 300ms -interval 300ms -timeout 3m
 		-setting shared_buffers=32MB -setting wal_buffers=4MB -setting fsync=off`
 	for command, expectedFigure := range map[string]string{
-		"cutovers -cutovers 2":                   "cutover_write_stall_max_ms",
-		"small":                                  "target_control_write_stall_max_ms",
+		"cutovers -cutovers 2":                  "cutover_write_stall_max_ms",
+		"small":                                 "target_control_write_stall_max_ms",
+		"recovery -setting max_connections=200": "cell_restart_login_max_ms",
+		"empty -size 4MB -target-tenants 0 -target-writes 0 -long-writers 0": "move_seconds",
+		"small -prepare -purge": "audit_and_purge_seconds",
+		"catchup -wide-rows -size 20MB -source-size 10MB -target-size 10MB -hot-table -row-delay 1ms": "catchup_writes_per_second",
+		"uncached -target-setting debug_io_direct= -target-setting shared_buffers=32MB":               "target_wal_bytes_per_row",
 		"catchup":                                "catchup_writes_per_second",
 		"peak -methods native-2":                 "ready_seconds",
 		"throughput -tenants 2 -methods copy-2":  "tenants_per_hour",
@@ -34,7 +39,7 @@ func TestScenariosRunAtSmallSize(t *testing.T) {
 			arguments := strings.Fields(command)
 			config, err := parseConfig(arguments[0], append(strings.Fields(smallSize), arguments[1:]...))
 			require.NoError(t, err)
-			if strings.Contains(command, "native") || strings.Contains(command, "hybrid") {
+			if strings.Contains(command, "native") || strings.Contains(command, "hybrid") || arguments[0] == "uncached" { // PostgreSQL 15 lacks pg_stat_io.
 				skipWithoutPeer(t)
 			}
 			config.Binary = testcluster.GetBinary(t)

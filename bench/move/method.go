@@ -43,10 +43,13 @@ func newMethod(name string, run *run) (method, error) {
 	if name == cellshiftMethodName {
 		return &cellshiftMethod{run: run, progressLog: rate.Sometimes{Interval: progressInterval}}, nil
 	}
+	if name == poolerMethodName {
+		return &poolerMethod{copyMethod: copyMethod{run: run}}, nil
+	}
 	kind, countText, _ := strings.Cut(name, "-")
 	workerCount, err := strconv.Atoi(countText)
 	if err != nil || workerCount < 1 || kind != "native" && kind != "hybrid" && kind != "copy" {
-		return nil, fmt.Errorf("unknown method %q: expected cellshift, native-N, hybrid-N or copy-N", name)
+		return nil, fmt.Errorf("unknown method %q: expected cellshift, pgbouncer, native-N, hybrid-N or copy-N", name)
 	}
 	moving := &run.config.Moving
 	if kind == "copy" {

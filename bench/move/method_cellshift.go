@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -28,6 +31,9 @@ const (
 	progressInterval = 10 * time.Second
 	reconnectDelay   = 100 * time.Millisecond
 )
+
+// unknownKeyPattern matches the error of an earlier version for a top-level key of the tenancy file that it does not know.
+var unknownKeyPattern = regexp.MustCompile(`unknown key "(\w+)" in the file`)
 
 // cellshiftMethod drives Cellshift through its operator API.
 type cellshiftMethod struct {
@@ -48,7 +54,7 @@ func (method *cellshiftMethod) install(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := method.api.Operator.ApplyTenancy(ctx, &cellshiftv1.ApplyTenancyRequest{File: method.run.dataset.GetTenancyFile()}); err != nil {
+	if err := method.applyTenancy(ctx, method.run.dataset.GetTenancyFile()); err != nil {
 		return err
 	}
 	for _, number := range []int{1, 2} {
@@ -56,10 +62,46 @@ func (method *cellshiftMethod) install(ctx context.Context) (err error) {
 		if _, err := method.api.Operator.AddCell(ctx, request); err != nil {
 			return err
 		}
+		if method.run.config.IsPrepared {
+			if err := method.prepareCell(ctx, number); err != nil {
+				return err
+			}
+		}
+	}
+	if err := method.applyTenancy(ctx, method.run.dataset.GetGuardedTenancyFile()); err != nil {
+		return err
 	}
 	limit := new(int32(method.run.config.Concurrency))
 	_, err = method.api.Operator.UpdateSettings(ctx, &cellshiftv1.UpdateSettingsRequest{MaxMoves: limit, MaxMovesPerSource: limit, MaxMovesPerTarget: limit})
 	return err
+}
+
+// applyTenancy omits, if IsReleased is set, each key that the binary rejects as unknown. Such a key must be on one line.
+func (method *cellshiftMethod) applyTenancy(ctx context.Context, file []byte) error {
+	_, err := method.api.Operator.ApplyTenancy(ctx, &cellshiftv1.ApplyTenancyRequest{File: file})
+	if err == nil || !method.run.config.IsReleased {
+		return err
+	}
+	match := unknownKeyPattern.FindStringSubmatch(err.Error())
+	if match == nil {
+		return err
+	}
+	reducedFile := regexp.MustCompile(`(?m)^`+match[1]+`:.*\n`).ReplaceAll(file, nil)
+	if len(reducedFile) == len(file) {
+		return err
+	}
+	return method.applyTenancy(ctx, reducedFile)
+}
+
+// prepareCell runs the command, since the API has no call for it.
+func (method *cellshiftMethod) prepareCell(ctx context.Context, number int) error {
+	cluster := method.run.cluster
+	command := exec.CommandContext(ctx, method.run.config.Binary, "cell", "prepare", string(cluster.GetCellName(number)), "--dsn-file", "-")
+	command.Env, command.Stdin = append(os.Environ(), cluster.GetClientEnvironment()...), strings.NewReader(string(cluster.GetAdminDSN(number)))
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("prepare cell %d: %w: %s", number, err, output)
+	}
+	return nil
 }
 
 func (method *cellshiftMethod) getClients() workload.Clients {
@@ -98,6 +140,15 @@ func (method *cellshiftMethod) revert(ctx context.Context, tenant history.Tenant
 	return method.changeOwner(ctx, tenant, method.api.Operator.RevertMove)
 }
 
+// purgeOldCopy includes the wait for the copy's audit.
+func (method *cellshiftMethod) purgeOldCopy(ctx context.Context, tenant history.TenantID) error {
+	response, err := method.api.Operator.PurgeMove(ctx, &cellshiftv1.MoveRequest{Tenant: tenant.String()})
+	if err != nil {
+		return err
+	}
+	return method.waitForPhase(ctx, response.GetMove(), cellshiftv1.Phase_PHASE_DONE)
+}
+
 func (method *cellshiftMethod) changeOwner(ctx context.Context, tenant history.TenantID,
 	call func(context.Context, *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error)) error {
 	method.run.experiment.RecordRequest(time.Now())
@@ -115,6 +166,17 @@ func (method *cellshiftMethod) setPaused(ctx context.Context, tenant history.Ten
 	}
 	_, err := call(ctx, &cellshiftv1.MoveRequest{Tenant: tenant.String()})
 	return err
+}
+
+func (method *cellshiftMethod) restartProxies(ctx context.Context) error {
+	var restarts errgroup.Group
+	cluster := method.run.cluster
+	for _, node := range cluster.ListNodes(local.RoleRouter) {
+		restarts.Go(func() error {
+			return errors.Join(cluster.GetProcess(node.Name).Kill(ctx), cluster.StartNode(ctx, node))
+		})
+	}
+	return restarts.Wait()
 }
 
 // waitForPhase reopens the stream when it ends, as it does if its controller stalls.
@@ -138,9 +200,13 @@ func (method *cellshiftMethod) waitForPhase(ctx context.Context, started *cellsh
 			case cellshiftv1.Phase_PHASE_ABORTED, cellshiftv1.Phase_PHASE_FAILED:
 				return fmt.Errorf("move ended at %v: %s", move.GetPhase(), move.GetError())
 			}
+			if phase == cellshiftv1.Phase_PHASE_DONE && move.GetPhase() == cellshiftv1.Phase_PHASE_MOVED && move.GetError() != "" {
+				return fmt.Errorf("the purge failed: %s", move.GetError())
+			}
 			method.progressLog.Do(func() {
 				progress := move.GetProgress()
 				slog.Info("move in progress", "tenant", move.GetTenant(), "phase", move.GetPhase(), "rows_copied", progress.GetRowsCopied(),
+					"chunks_verified", progress.GetChunksVerified(), "chunks_audited", move.GetReverse().GetProgress().GetChunksAudited(), "rows_deleted", progress.GetRowsDeleted(),
 					"streams", progress.GetStreams(), "lag_ms", int(progress.GetLagMs()), "waiting_for", move.GetWaitingFor())
 			})
 		}

@@ -24,7 +24,7 @@ func (*copyMethod) configure(options *local.Options) error {
 }
 
 func (method *copyMethod) getClients() workload.Clients {
-	return workload.Clients{Access: workload.AccessUnguarded, DSNs: method.run.getAppDSNs()}
+	return workload.Clients{Access: workload.AccessUnguarded, DSNs: method.run.getUnguardedDSNs()}
 }
 
 func (method *copyMethod) getResidentClients(history.CellIndex) workload.Clients {

@@ -19,12 +19,13 @@ import (
 	"github.com/cellshift/cellshift/internal/local/process"
 	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/pginstall"
+	"github.com/cellshift/cellshift/internal/pg/pginstall"
 )
 
 const (
 	readyLag       = 50 * time.Millisecond // A cutover starts only below this replication lag.
 	maxPoolerCount = 8                     // More processes would only make the cutover slower.
+	nativePoolSize = 32
 )
 
 // nativeMethod is PostgreSQL's logical replication with row filters, and PgBouncer's
@@ -37,7 +38,7 @@ type nativeMethod struct {
 	isHybrid bool
 
 	// These are set only for a single moving tenant.
-	poolers []*pooler
+	poolers poolerSet
 	probe   *probe // From the owner to the other cell.
 	owner   history.CellIndex
 }
@@ -68,15 +69,8 @@ func (method *nativeMethod) install(ctx context.Context) (err error) {
 	if len(tenants) > 1 {
 		return nil
 	}
-	for index := range min(method.run.config.RouterCount, maxPoolerCount) {
-		pooler, err := newPooler(method.run.cluster, index)
-		if err != nil {
-			return err
-		}
-		method.poolers = append(method.poolers, pooler)
-		if err := pooler.start(ctx); err != nil {
-			return err
-		}
+	if err := method.poolers.startPoolers(ctx, method.run.cluster, min(method.run.config.RouterCount, maxPoolerCount), nativePoolSize); err != nil {
+		return err
 	}
 	method.probe, err = method.run.openProbe(ctx, tenants[0])
 	return err
@@ -92,13 +86,9 @@ func (method *nativeMethod) getResidentClients(cell history.CellIndex) workload.
 
 func (method *nativeMethod) getPoolerClients(database string) workload.Clients {
 	if len(method.poolers) == 0 {
-		return workload.Clients{Access: workload.AccessUnguarded, DSNs: method.run.getAppDSNs()}
+		return workload.Clients{Access: workload.AccessUnguarded, DSNs: method.run.getUnguardedDSNs()}
 	}
-	clients := workload.Clients{Access: workload.AccessProxy}
-	for _, pooler := range method.poolers {
-		clients.DSNs = append(clients.DSNs, pooler.getClientDSN(database))
-	}
-	return clients
+	return method.poolers.getClients(database)
 }
 
 func (method *nativeMethod) move(ctx context.Context, tenant history.TenantID) error {
@@ -209,7 +199,5 @@ func (method *nativeMethod) close() {
 	if method.probe != nil {
 		method.probe.close()
 	}
-	for _, pooler := range method.poolers {
-		pooler.stop()
-	}
+	method.poolers.stopPoolers()
 }

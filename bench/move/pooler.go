@@ -18,6 +18,7 @@ import (
 	"github.com/cellshift/cellshift/internal/local/history"
 	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/local/process"
+	"github.com/cellshift/cellshift/internal/local/workload"
 )
 
 // pooler is a private PgBouncer in front of the cells.
@@ -25,13 +26,45 @@ type pooler struct {
 	cluster  *local.Cluster
 	basePath string
 	owner    *syscall.Credential
+	size     int
 	port     *freeport.Range
 	handle   process.Handle
 	console  *pgconn.PgConn
 }
 
-func newPooler(cluster *local.Cluster, index int) (_ *pooler, err error) {
-	pooler := &pooler{cluster: cluster, basePath: filepath.Join(cluster.Directory, fmt.Sprintf("pgbouncer-%d", index+1))}
+// poolerSet is the PgBouncers of one method.
+type poolerSet []*pooler
+
+func (poolers *poolerSet) startPoolers(ctx context.Context, cluster *local.Cluster, count, poolSize int) error {
+	for index := range count {
+		pooler, err := newPooler(cluster, index, poolSize)
+		if err != nil {
+			return err
+		}
+		*poolers = append(*poolers, pooler)
+		if err := pooler.start(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (poolers *poolerSet) getClients(database string) workload.Clients {
+	clients := workload.Clients{Access: workload.AccessProxy}
+	for _, pooler := range *poolers {
+		clients.DSNs = append(clients.DSNs, pooler.getClientDSN(database))
+	}
+	return clients
+}
+
+func (poolers *poolerSet) stopPoolers() {
+	for _, pooler := range *poolers {
+		pooler.stop()
+	}
+}
+
+func newPooler(cluster *local.Cluster, index, size int) (_ *pooler, err error) {
+	pooler := &pooler{cluster: cluster, size: size, basePath: filepath.Join(cluster.Directory, fmt.Sprintf("pgbouncer-%d", index+1))}
 	pooler.handle = process.NewHandle(pooler.basePath)
 	pooler.owner, err = getServerCredential(cluster)
 	if err != nil {
@@ -73,7 +106,7 @@ func (pooler *pooler) writeConfiguration(owner history.CellIndex) error {
 	}
 	return pooler.writeFile("ini", nativepeer.PoolerConfiguration{
 		Servers: servers, Owner: owner, ListenAddress: "127.0.0.1", ListenPort: pooler.port.First,
-		AuthFile: pooler.getPath("users"), AdminUser: postgres.AppRole, PoolSize: 32,
+		AuthFile: pooler.getPath("users"), AdminUser: postgres.AppRole, PoolSize: pooler.size,
 	}.FormatFile())
 }
 

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cellshift/cellshift/bench/internal/harness"
@@ -38,6 +39,8 @@ type run struct {
 	experiment      *measure.Experiment
 	method          method
 	figures         measure.Figures
+	// recoveries has the period that followed each disturbance.
+	recoveries map[string]measure.Period
 }
 
 // runOnce also returns the figures of a run that fails under load.
@@ -111,8 +114,14 @@ func (run *run) createCluster(ctx context.Context, directory string) (err error)
 	if err := run.method.configure(&options); err != nil {
 		return err
 	}
-	run.cluster, err = local.Create(ctx, options)
-	return err
+	if run.cluster, err = local.Create(ctx, options); err != nil {
+		return err
+	}
+	// Like the clients, controllers would have machines of their own. Without the CPU, they lose their quorum.
+	for _, pid := range run.listPIDs(local.RoleController) {
+		raisePriority(pid)
+	}
+	return nil
 }
 
 // measureScenario runs the scenario under load, and then checks and analyzes the history, also if the scenario has failed.
@@ -131,7 +140,13 @@ func (run *run) measureScenario(ctx context.Context) error {
 	run.figures["scenario_seconds"] = run.experiment.Moving.GetDuration().Seconds()
 	monitor.Stop()
 	monitor.AddFigures(run.figures, run.experiment)
-	if err := errors.Join(run.traffic.Stop(), run.method.addFigures(ctx), run.saveUsage(monitor), run.analyzeHistory(), run.saveTimeline(), scenarioErr); err != nil {
+	if len(run.config.Disturbances) > 0 {
+		// A restart resets the CPU time of a process.
+		maps.DeleteFunc(run.figures, func(name string, _ float64) bool {
+			return strings.Contains(name, "_cpu_") && !strings.Contains(name, "_control_")
+		})
+	}
+	if err := errors.Join(run.traffic.Stop(), run.method.addFigures(ctx), run.saveUsage(monitor), run.analyzeHistory(), run.addSlowRequests(), run.saveTimeline(), scenarioErr); err != nil {
 		return err
 	}
 	return run.timeStep(ctx, "check", run.checkHistory)
@@ -178,11 +193,12 @@ func (run *run) analyzeHistory() error {
 	if err != nil || len(stalls.Writes) == 0 {
 		return err
 	}
+	slog.Info("write stall of each cutover", "durations", stalls.Writes)
 	return run.plotCutover(run.experiment.Periods[slices.Index(stalls.Writes, harness.GetPercentile(stalls.Writes, 50))])
 }
 
 func (run *run) checkHistory(ctx context.Context) error {
-	report, err := run.traffic.Check(ctx, run.getAppDSNs())
+	report, err := run.traffic.Check(ctx, run.getUnguardedDSNs())
 	if err != nil {
 		return err
 	}
@@ -213,8 +229,8 @@ func (run *run) saveLogs() error {
 	return err
 }
 
-func (run *run) getAppDSNs() []domain.DSN {
-	return []domain.DSN{run.cluster.GetAppDSN(1), run.cluster.GetAppDSN(2)}
+func (run *run) getUnguardedDSNs() []domain.DSN {
+	return []domain.DSN{run.cluster.GetUnguardedDSN(1), run.cluster.GetUnguardedDSN(2)}
 }
 
 func (run *run) getAdminDSN(index history.CellIndex) domain.DSN {

@@ -21,10 +21,12 @@ type scenario struct {
 
 var scenarios = map[string]scenario{
 	"basic": {"a 2 GB tenant in 400 tables at 2,000 writes/s", func(*config) {}, measureMoves},
+	"empty": {"the tenant of basic, into a cell without tenants", func(config *config) { config.Target = population{} }, measureMoves},
 	"standin": {"a 50 GB tenant at 2,000 writes/s and 20,000 reads/s, behind 200 routers", func(config *config) {
 		setStandInLoad(config)
 		config.Moving.Size, config.Source.Size, config.Target.Size = 50*humanize.GByte, 6*humanize.GByte, 2*humanize.GByte
 		config.RouterCount, config.Settings["max_connections"] = 200, "600"
+		config.IsPrepared, config.IsPurged = true, true
 	}, measureMoves},
 	"ratio": {"a 4 GB tenant with 23% of its cell's data and 15% of its log; a standby for each cell", func(config *config) {
 		setStandInLoad(config)
@@ -33,6 +35,10 @@ var scenarios = map[string]scenario{
 	}, measureMoves},
 	"peak": {"replication lag of a 2 GB tenant at 6,000 + 34,000 writes/s", func(config *config) {
 		config.Moving.WritesPerSecond, config.Source.WritesPerSecond = 6000, 34000
+	}, measureLag},
+	"hottable": {"replication lag and the cutover at 6,000 writes/s into one table, of which a row costs the target 1 ms", func(config *config) {
+		config.Moving = population{TenantCount: 1, Size: 500 * humanize.MByte, WritesPerSecond: 6000}
+		config.Source.WritesPerSecond, config.HotTable, config.RowDelay = 34000, true, time.Millisecond
 	}, measureLag},
 	"cutovers": {"the stalls of 100 cutovers back and forth at the load of standin", func(config *config) {
 		setStandInLoad(config)
@@ -51,6 +57,10 @@ var scenarios = map[string]scenario{
 		config.Source.WritesPerSecond, config.Window, config.NativeSchema = 17000, 30*time.Second, true
 	}, measureCatchUp},
 	"afterflip": {"the stalls from a cutover across the target's first autovacuum pass", configureAfterFlip, measureAfterFlip},
+	"uncached":  {"a 2 GB tenant in one table, whose random indexes exceed the target's memory; needs PostgreSQL 16 or later", configureUncached, measureUncachedMove},
+	"recovery":  {"the time until clients of 200 routers are on schedule after an overload or a restart", configureRecovery, measureRecovery},
+	"pools":     {"the backends, memory and latency of a steady load without a move", configurePools, measurePools},
+	"bursts":    {"the same with a backlog of 200 ms of the tenant's requests every 3 s", configureBursts, measureBursts},
 	"small": {"a 10 MB tenant in 400 tables", func(config *config) {
 		config.Moving = population{TenantCount: 1, Size: 10 * humanize.MByte, WritesPerSecond: 100, ReadsPerSecond: 1000}
 	}, measureMoves},
@@ -100,10 +110,14 @@ func (run *run) moveTenants(ctx context.Context, stepName string, action func(co
 }
 
 func (run *run) replicateTenants(ctx context.Context, stepName string, tenants []history.TenantID) error {
-	return run.timeStep(ctx, stepName, func(ctx context.Context) error { return run.forEachTenant(ctx, tenants, run.method.replicate) })
+	if err := run.timeStep(ctx, stepName, func(ctx context.Context) error { return run.forEachTenant(ctx, tenants, run.method.replicate) }); err != nil {
+		return err
+	}
+	return run.enableRowDelay(ctx)
 }
 
 func measureMoves(ctx context.Context, run *run) error {
+	purgeDeadline := time.Now().Add(run.config.PurgeDeadline)
 	if err := run.moveTenants(ctx, "move", run.method.move); err != nil {
 		return err
 	}
@@ -112,7 +126,24 @@ func measureMoves(ctx context.Context, run *run) error {
 	if count := run.config.Moving.TenantCount; count > 1 {
 		run.figures["tenants_per_hour"] = float64(count) / seconds * time.Hour.Seconds()
 	}
+	if method, isCellshift := run.method.(*cellshiftMethod); isCellshift && run.config.IsPurged {
+		return run.measurePurges(ctx, method, purgeDeadline)
+	}
 	return nil
+}
+
+// measurePurges adds the figure is_purge_unfinished instead of a duration if deadline passes.
+func (run *run) measurePurges(ctx context.Context, method *cellshiftMethod, deadline time.Time) error {
+	purgeContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err := run.timeStep(purgeContext, "audit_and_purge", func(ctx context.Context) error {
+		return run.forEachTenant(ctx, run.dataset.MovingTenants, method.purgeOldCopy)
+	})
+	if err != nil && purgeContext.Err() != nil && ctx.Err() == nil {
+		run.figures["is_purge_unfinished"] = 1
+		return nil
+	}
+	return err
 }
 
 func measureLag(ctx context.Context, run *run) error {
@@ -180,32 +211,52 @@ func measureCatchUp(ctx context.Context, run *run) error {
 		return err
 	}
 	writeCount := run.experiment.Clients.GetSummary().Writes.Count
-	sleep(ctx, run.config.Window)
-	run.experiment.Clients.Stop()
-	run.experiment.Neighbours[sourceCell].Stop()
+	// These figures are the tenant's alone with -source-writes 0 -target-writes 0.
+	if err := run.measureWAL(ctx, sourceCell, "backlog_source_wal_mb", func() error {
+		sleep(ctx, run.config.Window)
+		run.experiment.Clients.Stop()
+		run.experiment.Neighbours[sourceCell].Stop()
+		return nil
+	}); err != nil {
+		return err
+	}
 	expected, err := probe.getFingerprint(ctx, probe.Source, tableNames)
 	if err != nil {
 		return err
 	}
 	run.figures["backlog_writes"] = float64(run.experiment.Clients.GetSummary().Writes.Count - writeCount)
 
-	start := time.Now()
-	if err := run.method.setPaused(ctx, tenant, false); err != nil {
+	if err := run.measureWAL(ctx, targetCell, "catchup_target_wal_mb", func() error {
+		start := time.Now()
+		if err := run.method.setPaused(ctx, tenant, false); err != nil {
+			return err
+		}
+		for actual := ""; actual != expected; {
+			// A parallel applier can commit the first marker before the other tables of its batch.
+			if err := errors.Join(probe.WaitForReplication(ctx, time.Millisecond), probe.WaitForReplication(ctx, time.Millisecond)); err != nil {
+				return err
+			}
+			run.figures["catchup_seconds"] = time.Since(start).Seconds()
+			actual, err = probe.getFingerprint(ctx, probe.Target, tableNames)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}); err != nil {
 		return err
-	}
-	for actual := ""; actual != expected; {
-		// A parallel applier can commit the first marker before the other tables of its batch.
-		if err := errors.Join(probe.WaitForReplication(ctx, time.Millisecond), probe.WaitForReplication(ctx, time.Millisecond)); err != nil {
-			return err
-		}
-		run.figures["catchup_seconds"] = time.Since(start).Seconds()
-		actual, err = probe.getFingerprint(ctx, probe.Target, tableNames)
-		if err != nil {
-			return err
-		}
 	}
 	run.figures["catchup_writes_per_second"] = run.figures["backlog_writes"] / run.figures["catchup_seconds"]
 	return run.moveTenants(ctx, "cutover", run.method.cutOver)
+}
+
+// measureWAL records as figure the megabytes of WAL that cell writes during work.
+func (run *run) measureWAL(ctx context.Context, cell history.CellIndex, figure string, work func() error) error {
+	const positionSQL = "SELECT (pg_current_wal_insert_lsn() - '0/0')::float8"
+	var start, end float64
+	err := errors.Join(run.queryValue(ctx, cell, &start, positionSQL), work(), run.queryValue(ctx, cell, &end, positionSQL))
+	run.figures[figure] = (end - start) / humanize.MByte
+	return err
 }
 
 // measureConcurrentMoves keeps the load constant, and replicates first one tenant and then all.

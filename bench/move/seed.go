@@ -29,10 +29,14 @@ func (run *run) createTablespace(ctx context.Context, cell history.CellIndex, di
 
 // seedCells turns fsync and full_page_writes off until the cells are seeded.
 func (run *run) seedCells(ctx context.Context) error {
-	config := run.config
+	config, controlRowCount := run.config, int64(0)
+	if config.Target.TenantCount > 0 {
+		controlRowCount = max(1, min(config.getRowCount(config.Moving), measure.MaxControlRowCount))
+	}
 	run.dataset = workload.NewDataset(workload.Options{
 		TableCount: config.TableCount, NativeReplication: config.NativeSchema, ForeignKeys: !config.SimpleSchema, UUIDKeys: !config.SimpleSchema,
-		ControlRowCount:   max(1, min(config.getRowCount(config.Moving), measure.MaxControlRowCount)),
+		WideRows: config.WideRows, RandomIndexCount: config.RandomIndexCount, HotTable: config.HotTable,
+		ControlRowCount:   controlRowCount,
 		MovingTenantCount: config.Moving.TenantCount, MovingRowCount: config.getRowCount(config.Moving) / int64(config.Moving.TenantCount),
 		Neighbours: []workload.Neighbours{
 			{TenantCount: config.Source.TenantCount, RowCount: config.getRowCount(config.Source)},
@@ -42,10 +46,11 @@ func (run *run) seedCells(ctx context.Context) error {
 	if err := run.executeOnCells(ctx, "ALTER SYSTEM SET fsync = off", "ALTER SYSTEM SET full_page_writes = off", "SELECT pg_reload_conf()"); err != nil {
 		return err
 	}
-	if err := run.dataset.Seed(ctx, run.getAppDSNs()); err != nil {
+	if err := run.dataset.Seed(ctx, run.getUnguardedDSNs()); err != nil {
 		return err
 	}
-	if err := errors.Join(run.preallocateWAL(ctx), run.executeOnCells(ctx, "ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()", "CHECKPOINT")); err != nil {
+	if err := errors.Join(run.addRowDelay(ctx), run.addRandomIndexes(ctx), run.preallocateWAL(ctx),
+		run.executeOnCells(ctx, "ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()", "CHECKPOINT"), run.applyTargetSettings(ctx)); err != nil {
 		return err
 	}
 	if config.Settings["fsync"] != "off" {

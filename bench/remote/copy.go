@@ -21,8 +21,8 @@ const referenceDatabase = "cellshift_plain_copy"
 // It runs before `cell add`, because the clone's template must have no other session.
 func runPlainCopy(ctx context.Context, config config, dataset *workload.Dataset) error {
 	cells := listDSNs("CELL_%d_DSN")
-	if len(cells) < 2 || !config.hasNativeSchema {
-		return errors.New("copy needs CELL_1_DSN, CELL_2_DSN and cells that were seeded with -native-schema")
+	if len(cells) < 2 {
+		return errors.New("copy needs CELL_1_DSN and CELL_2_DSN")
 	}
 	clone, err := url.Parse(string(cells[1]))
 	if err != nil || clone.Scheme == "" {

@@ -16,6 +16,7 @@ const maxWaitLength = 48
 func (tenant *movingTenant) recordEvents(ctx context.Context) {
 	var previous *cellshiftv1.Move
 	tenant.driveMove(ctx, func(_ context.Context, move *cellshiftv1.Move) (isFinished bool, err error) {
+		tenant.recordPhase(move)
 		if move.GetId() != previous.GetId() {
 			previous = nil
 		}

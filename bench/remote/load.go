@@ -36,9 +36,16 @@ func (config config) getTimelinePath(method string) string {
 	return filepath.Join(config.timelineDirectory, method+".csv")
 }
 
-// runExperiment measures the controls, calls move, stops the clients, and returns the figures of the first pair of cells.
+// measurements describe the first pair of cells. The log is closed, and the monitor has stopped.
+type measurements struct {
+	figures    measure.Figures
+	experiment *measure.Experiment
+	cells      *measure.Monitor
+}
+
+// runExperiment measures the controls, calls move, and stops the clients.
 // It writes the timeline to timelinePath, unless that is empty.
-func runExperiment(ctx context.Context, traffic *workload.Traffic, load measure.Load, timelinePath string, move func(*measure.Experiment) error) (measure.Figures, error) {
+func runExperiment(ctx context.Context, traffic *workload.Traffic, load measure.Load, timelinePath string, move func(*measure.Experiment) error) (*measurements, error) {
 	cells := listDSNs("CELL_%d_DSN")
 	if len(cells) < 2 {
 		return nil, errors.New("CELL_1_DSN and CELL_2_DSN must be set")
@@ -69,8 +76,9 @@ func runExperiment(ctx context.Context, traffic *workload.Traffic, load measure.
 		return nil, err
 	}
 	timeline.ExplainStalls(figures)
+	measured := &measurements{figures, experiment, monitor}
 	if timelinePath == "" {
-		return figures, nil
+		return measured, nil
 	}
-	return figures, os.WriteFile(timelinePath, timeline.FormatCSV(), 0o600)
+	return measured, os.WriteFile(timelinePath, timeline.FormatCSV(), 0o600)
 }

@@ -63,7 +63,7 @@ func measurePeer(ctx context.Context, config config) (_ measure.Figures, err err
 			clients[index].DSNs[position] += "&default_query_exec_mode=exec" // PgBouncer pools named statements only since 1.21.
 		}
 	}
-	figures, err := runExperiment(ctx, traffic, config.getLoad(peer.dataset, clients[0], [2]workload.Clients(clients[1:])), config.getTimelinePath("peer"),
+	measured, err := runExperiment(ctx, traffic, config.getLoad(peer.dataset, clients[0], [2]workload.Clients(clients[1:])), config.getTimelinePath("peer"),
 		func(experiment *measure.Experiment) error { return peer.runCutovers(ctx, experiment) })
 	if err != nil {
 		return nil, err
@@ -72,7 +72,19 @@ func measurePeer(ctx context.Context, config config) (_ measure.Figures, err err
 	if err != nil {
 		return nil, err
 	}
-	return figures, report.GetError()
+	return measured.figures, errors.Join(report.GetError(), checkTargetWasUsed(measured.experiment))
+}
+
+// checkTargetWasUsed detects a RELOAD that has failed, which PgBouncer only logs. The history is then still right.
+func checkTargetWasUsed(experiment *measure.Experiment) error {
+	isUsed := len(experiment.Periods) == 0
+	err := experiment.Log.ForEach(func(operation history.Operation) {
+		isUsed = isUsed || operation.Group == experiment.Clients.Index && operation.IsShortWrite() && operation.Found && operation.Cell == measure.TargetCell
+	})
+	if err == nil && !isUsed {
+		return errors.New("the peer's cutovers sent no write to cell 2: -pooler-directory must be that of `remote pooler`")
+	}
+	return err
 }
 
 func (peer *peer) createDatabases(ctx context.Context) error {

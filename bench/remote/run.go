@@ -12,6 +12,7 @@ import (
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/bench/internal/machine"
 	"github.com/cellshift/cellshift/bench/internal/measure"
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/local/history"
@@ -80,17 +81,27 @@ func runLoad(ctx context.Context, config config, dataset *workload.Dataset) erro
 		}
 		tenants = append(tenants, tenant)
 	}
-	var output result
-	output.Figures, err = runExperiment(ctx, traffic, load, config.getTimelinePath("cellshift"), func(experiment *measure.Experiment) error {
+	machines := machine.StartMonitor(ctx, config.machineAddresses, traffic.Log.GetTime)
+	measured, err := runExperiment(ctx, traffic, load, config.getTimelinePath("cellshift"), func(experiment *measure.Experiment) error {
 		tenants[0].cutovers = &experiment.Cutovers
 		err := runMoves(ctx, config, tenants)
 		experiment.Moving.Start = max(experiment.Moving.Start, tenants[0].firstMoveStart)
-		experiment.Phases = tenants[0].phases
+		experiment.Phases = map[string]measure.Period{controlPhase: experiment.Controls[measure.SourceCell].Period}
+		for name, phase := range tenants[0].phases {
+			experiment.Phases[name] = phase.Period
+		}
 		return err
 	})
+	machines.Stop()
 	if err != nil {
 		return err
 	}
+	if config.breakdownPath != "" {
+		if err := (&breakdown{measurements: measured, phases: tenants[0].phases, machines: machines, machineNames: config.machineNames}).writeFile(config.breakdownPath); err != nil {
+			return err
+		}
+	}
+	output := result{Figures: measured.figures}
 	output.Figures.AddAttempts(tenants[0].finishedMoves)
 	if output.Check, err = traffic.Check(ctx, listDSNs("CELL_%d_DSN")); err != nil {
 		return err

@@ -41,7 +41,9 @@ type movingTenant struct {
 	// These fields are written only by moveRepeatedly.
 	finishedMoves  []*cellshiftv1.Move
 	firstMoveStart time.Duration
-	phases         map[string]measure.Period
+	// These fields are written only by recordEvents.
+	firstMoveID string
+	phases      map[string]*phaseRecord
 }
 
 func getCellName(index history.CellIndex) string { return fmt.Sprintf("cell-%d", index+1) }
@@ -92,7 +94,6 @@ func (tenant *movingTenant) moveRepeatedly(ctx context.Context, config config, t
 				return false, err
 			}
 			progressLog.Do(func() { logProgress(move) })
-			tenant.recordPhase(move)
 			phase := move.GetPhase()
 			return phase == cellshiftv1.Phase_PHASE_MOVED || phase == cellshiftv1.Phase_PHASE_ABORTED || phase == cellshiftv1.Phase_PHASE_FAILED, nil
 		})
@@ -123,7 +124,6 @@ func logProgress(move *cellshiftv1.Move) {
 
 func (tenant *movingTenant) purgeOldCopy(ctx context.Context) {
 	tenant.driveMove(ctx, func(ctx context.Context, move *cellshiftv1.Move) (isFinished bool, err error) {
-		tenant.recordPhase(move)
 		if move.GetPhase() == cellshiftv1.Phase_PHASE_MOVED {
 			_, err = tenant.api.Operator.PurgeMove(ctx, &cellshiftv1.MoveRequest{Tenant: tenant.id.String()})
 		}

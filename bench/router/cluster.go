@@ -54,7 +54,7 @@ func (b *benchmark) createCluster(ctx context.Context) (err error) {
 	options.Executable, options.Controllers, options.Movers, options.Routers, options.Cells = b.binaries[0], 1, 0, 1, 1
 	options.Settings = postgres.Settings{"max_connections": strconv.Itoa(3*b.clientCount + 50)}
 	size := strconv.Itoa(b.poolSize)
-	options.Arguments = map[local.Role][]string{local.RoleRouter: {"--pool-size", size, "--tenant-pool-size", size}}
+	options.Arguments = map[local.Role][]string{local.RoleRouter: {"--pool-size", size, "--tenant-pool-size", size, "--min-pool-size", size}}
 	if b.scenario == "standby" {
 		options.Standbys = 1
 	}

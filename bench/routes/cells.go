@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	tenancyFile      = "root: {table: public.organizations, key: id}\n"
+	tenancyFile      = "root: {table: public.organizations, key: id}\nsign_up_cells: [\"*\"]\n"
 	setUpConcurrency = 4
 )
 

@@ -14,7 +14,7 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/apijson"
 	"github.com/cellshift/cellshift/internal/controller"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 func newBackupCommand() *cobra.Command {

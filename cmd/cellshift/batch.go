@@ -12,16 +12,18 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/moveview"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 const batchPollInterval = time.Second
+
+var checkMoved = moveview.NewPhaseCondition(cellshiftv1.Phase_PHASE_MOVED)
 
 func addBatchWaitFlag(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("wait", false, "return when every move has ended; exit 1 unless all reached phase moved")
 }
 
-// moveEnding is the final state of one move of a batch. err is nil if the tenant moved.
+// moveEnding is the final state of one move of a batch. err is nil if it has met the condition.
 type moveEnding struct {
 	move *cellshiftv1.Move
 	err  error
@@ -29,13 +31,12 @@ type moveEnding struct {
 
 // waitForBatch returns the ending of the latest move of each of tenants. It polls the list
 // of moves, because a batch can have thousands of them, and prints a line as each one ends.
-func waitForBatch(cmd *cobra.Command, client operatorClient, tenants []string) (map[string]moveEnding, error) {
+func waitForBatch(cmd *cobra.Command, client operatorClient, tenants []string, condition moveview.Condition) (map[string]moveEnding, error) {
 	pending := make(map[string]bool, len(tenants))
 	for _, tenant := range tenants {
 		pending[tenant] = true
 	}
 	endings := make(map[string]moveEnding, len(tenants))
-	checkMoved := moveview.NewPhaseCondition(cellshiftv1.Phase_PHASE_MOVED)
 	for len(pending) > 0 {
 		if err := pg.Sleep(cmd.Context(), batchPollInterval); err != nil {
 			return nil, fmt.Errorf("%w; %d moves continue: see 'cellshift move list'", err, len(pending))
@@ -48,8 +49,8 @@ func waitForBatch(cmd *cobra.Command, client operatorClient, tenants []string) (
 			slog.Warn("no controller answers; retrying", "error", err)
 		}
 		for _, move := range listing.GetMoves() {
-			moved, err := checkMoved(move)
-			if !pending[move.GetTenant()] || (!moved && err == nil) {
+			isMet, err := condition(move)
+			if !pending[move.GetTenant()] || (!isMet && err == nil) {
 				continue
 			}
 			delete(pending, move.GetTenant())
@@ -84,7 +85,7 @@ func reportProposal(cmd *cobra.Command, client operatorClient, response proposal
 				tenants = append(tenants, move.GetTenant())
 			}
 		}
-		endings, err := waitForBatch(cmd, client, tenants)
+		endings, err := waitForBatch(cmd, client, tenants, checkMoved)
 		if err != nil {
 			return err
 		}

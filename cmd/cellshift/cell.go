@@ -15,7 +15,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/apijson"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 const maxListedTenants = 10
@@ -26,13 +26,14 @@ func newCellCommand() *cobra.Command {
 	return newGroupCommand("cell", "Register, list, drain and remove cells",
 		`  cellshift cell add cell-1 --dsn "$CELL_1_DSN"
   cellshift cell list`,
-		newCellAddCommand(), newCellListCommand(), newCellPrepareCommand(), newCellRemoveCommand(), newCellDrainCommand())
+		newCellCheckCommand(), newCellAddCommand(), newCellListCommand(), newCellPrepareCommand(), newCellRemoveCommand(), newCellDrainCommand(), newCellPurgeCommand())
 }
 
 func newCellAddCommand() *cobra.Command {
 	var dsnSource dsnFlags
 	var capacity int64
 	var isDryRun bool
+	var template string
 	request := &cellshiftv1.AddCellRequest{}
 	cmd := &cobra.Command{
 		Use:   "add NAME --dsn DSN",
@@ -40,9 +41,12 @@ func newCellAddCommand() *cobra.Command {
 		Long: `Check a cell's settings, install the fence and register its tenants.
 
 The DSN is the administrator's, and may list the primary and its standbys. Repeat the
-command to replace the DSN of a registered cell, for example after a password change.`,
+command to replace the DSN of a registered cell, for example after a password change.
+
+With --from, the database must be empty. It first gets the roles, schema, extensions,
+reference rows and migration history of that cell.`,
 		Example: `  cellshift cell add cell-1 --dsn "$CELL_1_DSN"
-  cellshift cell add cell-2 --dsn-file /run/secrets/cell-2.dsn`,
+  cellshift cell add cell-2 --dsn-file /run/secrets/cell-2.dsn --from cell-1`,
 		Args: requireArguments("NAME"),
 		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, args []string) error {
 			dsn, err := dsnSource.readDSN(cmd)
@@ -50,6 +54,13 @@ command to replace the DSN of a registered cell, for example after a password ch
 				return err
 			}
 			request.Name, request.Dsn, request.CapacityBytes = args[0], dsn, getChangedFlag(cmd, "capacity", &capacity)
+			if cmd.Flags().Changed("from") {
+				provisioned, err := client.ProvisionCell(cmd.Context(), &cellshiftv1.ProvisionCellRequest{Name: args[0], Dsn: dsn, Template: template})
+				if err != nil {
+					return err
+				}
+				writeProblems(cmd.ErrOrStderr(), provisioned.GetProblems())
+			}
 			change := &cellshiftv1.PlanSequenceJumpsRequest_Cell{Cell: request}
 			if err := printSequenceJumps(cmd, client, &cellshiftv1.PlanSequenceJumpsRequest{Change: change}, isDryRun); err != nil || isDryRun {
 				return err
@@ -67,7 +78,9 @@ command to replace the DSN of a registered cell, for example after a password ch
 		"confirm that the consumers of the database's publications FOR ALL TABLES ignore unknown tables")
 	cmd.Flags().BoolVar(&request.FinishRecovery, "finish-recovery", false,
 		"confirm that this is the last cell to add after a loss of the controllers' data, which routes the tenants of restarted cells")
+	cmd.Flags().StringVar(&template, "from", "", "a cell whose roles, schema and rows without a tenant the empty database gets first")
 	addJumpsFlag(cmd, &isDryRun)
+	cmd.MarkFlagsMutuallyExclusive("from", "dry-run")
 	return cmd
 }
 
@@ -91,6 +104,8 @@ func writeAddedCell(out io.Writer, response *cellshiftv1.AddCellResponse) {
 			len(duplicates), duplicates[:min(len(duplicates), maxListedTenants)])
 	}
 	fmt.Fprintf(out, "Added cell %s. Tenants: %s.\n", response.GetCell().GetName(), textformat.FormatCount(response.GetCell().GetTenantCount()))
+	fmt.Fprintf(out, "Before a large move into it, run `cellshift cell prepare %s --tenant TENANT --dsn DSN`. With default WAL settings, a copy among clients has about 7 MB/s instead of 50.\n",
+		textformat.QuoteArgument(response.GetCell().GetName()))
 }
 
 func newCellListCommand() *cobra.Command {

@@ -15,8 +15,9 @@ import (
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/cli/apijson"
-	"github.com/cellshift/cellshift/internal/sliceutil"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 type operatorClient = cellshiftv1connect.OperatorServiceClient
@@ -78,7 +79,7 @@ func writeTable[T any](out io.Writer, items []T, header []string, formatRow func
 	textformat.WriteTable(out, header, rows)
 }
 
-// writeProblems prints each remedy once, after its problems.
+// writeProblems prints each remedy once, after its problems, and then all missing declarations.
 func writeProblems(out io.Writer, problems []*cellshiftv1.Problem) {
 	for _, group := range sliceutil.GroupBy(problems, (*cellshiftv1.Problem).GetRemedy) {
 		for _, problem := range group {
@@ -91,6 +92,9 @@ func writeProblems(out io.Writer, problems []*cellshiftv1.Problem) {
 		if remedy := group[0].GetRemedy(); remedy != "" {
 			fmt.Fprintln(out, "  Remedy:", textformat.EscapeText(remedy))
 		}
+	}
+	if declarations := preflight.FormatDeclarations(problems); declarations != "" {
+		fmt.Fprintf(out, "\n%s\n%s\n", preflight.DeclarationsHeading, textformat.EscapeText(declarations))
 	}
 }
 

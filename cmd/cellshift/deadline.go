@@ -2,9 +2,12 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/cellshift/cellshift/internal/cli/batchfile"
 )
 
 const deadlineUsage = "when the move should be done, such as 8h or 2030-01-31T06:00:00Z, or none; it sets the copy's rate, and nothing is cancelled"
@@ -26,17 +29,13 @@ func (v deadlineValue) Set(text string) error {
 		*v.target = &timestamppb.Timestamp{}
 		return nil
 	}
-	now := time.Now()
-	deadline, err := time.Parse(time.RFC3339, text)
-	if duration, durationError := time.ParseDuration(text); durationError == nil {
-		deadline, err = now.Add(duration), nil
-	}
+	deadline, err := batchfile.ParseTime(text)
 	if err != nil {
-		return errors.New("expected a duration such as 8h, a time such as 2030-01-31T06:00:00Z, or none")
+		return fmt.Errorf("%w, or none", err)
 	}
-	if !deadline.After(now) {
+	if !deadline.AsTime().After(time.Now()) {
 		return errors.New("expected a time in the future")
 	}
-	*v.target = timestamppb.New(deadline)
+	*v.target = deadline
 	return nil
 }

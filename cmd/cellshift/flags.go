@@ -13,7 +13,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/apijson"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 // requireArguments accepts exactly one argument for each of names, and names those that are missing.
@@ -114,8 +114,13 @@ func (v millisecondsValue) Set(text string) error {
 	return nil
 }
 
-func addCancelWritersFlag(cmd *cobra.Command, milliseconds *int64) {
-	cmd.Flags().Var(millisecondsValue{milliseconds}, "cancel-writers-after",
+// addDelayFlags defines the flags that limit how a move delays the application's transactions.
+func addDelayFlags(cmd *cobra.Command, options *cellshiftv1.MoveOptions) {
+	flags := cmd.Flags()
+	flags.Var(millisecondsValue{&options.MaxTotalPauseMs}, "max-total-pause", "most time for which all cutover attempts together may pause writes; 0 selects 5s")
+	flags.Var(millisecondsValue{&options.MaxBackPressureMs}, "max-back-pressure", "most time for which the tenant's heaviest writers are slowed, so that the target catches up; 0 selects 5m")
+	flags.BoolVar(&options.NoBackPressure, "no-back-pressure", false, "never slow the tenant's writers, even if the move then cannot cut over")
+	flags.Var(millisecondsValue{&options.CancelWritersAfterMs}, "cancel-writers-after",
 		"cancel transactions, also of other tenants, once they have delayed the move for this long, such as 1m; 0 fails the move at a timeout instead")
 }
 
@@ -141,6 +146,7 @@ func addMoveOptionFlags(cmd *cobra.Command) *cellshiftv1.MoveOptions {
 	cmd.Flags().BoolVar(&options.NoReverse, "no-reverse", false, "keep the source's copy current only until its audit has passed")
 	cmd.Flags().Int32Var(&options.Priority, "priority", 0, "a queued move with a higher priority starts first")
 	addLimitFlags(cmd, options.Limits)
-	addCancelWritersFlag(cmd, &options.CancelWritersAfterMs)
+	addDelayFlags(cmd, options)
+	addWindowFlag(cmd, options)
 	return options
 }

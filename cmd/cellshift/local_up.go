@@ -9,8 +9,8 @@ import (
 
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/postgres"
-	"github.com/cellshift/cellshift/internal/pginstall"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/pg/pginstall"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 const defaultBasePort = 7400

@@ -13,7 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/buildinfo"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 const (
@@ -26,7 +27,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal cancels ctx. Restoring the default handler lets a second one end the process.
 	context.AfterFunc(ctx, stop)
-	os.Exit(runCommand(ctx, newRootCommand()))
+	root := newRootCommand()
+	root.SetArgs(joinWindowValues(os.Args[1:]))
+	os.Exit(runCommand(ctx, root))
 }
 
 func newRootCommand() *cobra.Command {
@@ -38,7 +41,7 @@ func newRootCommand() *cobra.Command {
 
 Clients read CELLSHIFT_ENDPOINTS (comma-separated controller URLs) and CELLSHIFT_TOKEN.
 Exit status: 0 success, 1 failure, 2 usage error.`
-	root.Version = getVersion()
+	root.Version = buildinfo.Get().String()
 	root.SilenceErrors = true
 	root.SilenceUsage = true
 	root.PersistentFlags().Bool(jsonFlag, false, "print the result, and a server's log, as JSON")
@@ -64,6 +67,7 @@ Exit status: 0 success, 1 failure, 2 usage error.`
 	addCommandGroup(root, "Administration:",
 		newMigrateCommand(),
 		newSettingsCommand(),
+		newProcessesCommand(),
 		newMoversCommand(),
 		newMemberCommand(),
 		newBackupCommand(),

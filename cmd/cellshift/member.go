@@ -35,6 +35,8 @@ func formatMemberRow(member *cellshiftv1.Member) []string {
 	switch {
 	case !member.GetStarted():
 		role = "not started"
+	case member.GetDown():
+		role = "down"
 	case member.GetLearner():
 		role = "learner"
 	case member.GetLeader():

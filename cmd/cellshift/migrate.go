@@ -10,9 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/cli/migrator"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 const pausedMovesRemedy = "Only some cells may be migrated, so moves stay paused until a run succeeds. Run the migration again, or resume them with `cellshift migrate --end`."
@@ -25,7 +27,7 @@ func newMigrateCommand() *cobra.Command {
 
 COMMAND logs in with its own credentials. It gets the cell in CELLSHIFT_CELL, PGHOST, PGPORT and
 PGDATABASE, and in DATABASE_URL if that is set. PGOPTIONS lets it write the fenced copies of
-tenants, which are then verified again.`,
+tenants, which are then verified again, and lets a guarded role work without a tenant.`,
 		Example: `  cellshift migrate -- bin/rails db:migrate
   PGUSER=app cellshift migrate -- psql -1 -v ON_ERROR_STOP=1 -f 0042_add_plan.sql`,
 	}
@@ -48,6 +50,11 @@ tenants, which are then verified again.`,
 		if _, err := exec.LookPath(args[0]); err != nil {
 			return err
 		}
+		guardedRoles, err := readGuardedRoles(cmd, client)
+		if err != nil {
+			return err
+		}
+		environment.ExemptGuardedRoles(guardedRoles)
 		migration, err := client.BeginMigration(cmd.Context(), &cellshiftv1.BeginMigrationRequest{})
 		if err != nil {
 			return err
@@ -61,12 +68,24 @@ tenants, which are then verified again.`,
 				command.Stdout = command.Stderr
 			}
 			if err := errors.Join(command.Run(), cmd.Context().Err()); err != nil {
-				return fmt.Errorf("%s failed on cell %s: %w\n%s", args[0], cell.GetName(), err, pausedMovesRemedy)
+				return fmt.Errorf("%s failed on cell %s: %w\n%s%s", args[0], cell.GetName(), err, pausedMovesRemedy, describeTenantSequenceRule(cmd.Context(), client))
 			}
 		}
 		return endMigration(cmd, client, migration.GetId())
 	})
 	return cmd
+}
+
+func readGuardedRoles(cmd *cobra.Command, client operatorClient) ([]domain.RoleName, error) {
+	stored, err := client.GetTenancy(cmd.Context(), &cellshiftv1.GetTenancyRequest{})
+	if err != nil {
+		return nil, err
+	}
+	config, err := tenancy.Parse(stored.GetFile())
+	if err != nil {
+		return nil, fmt.Errorf("parse the applied tenancy file: %w", err)
+	}
+	return config.GetRoles().Guarded, nil
 }
 
 func endMigration(cmd *cobra.Command, client operatorClient, id string) error {

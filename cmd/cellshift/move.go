@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -21,7 +22,7 @@ func newMoveCommand() *cobra.Command {
 		newMovePlanCommand(), newMoveStartCommand(), newMoveSubmitCommand(),
 		newMoveStatusCommand(), newMoveListCommand(), newMoveWatchCommand(), newMoveWaitCommand(),
 		newMovePauseCommand(), newMoveResumeCommand(), newMoveLimitsCommand(), newMoveVerifyCommand(),
-		newMoveCutoverCommand(), newMoveAbortCommand(), newMoveRevertCommand(), newMoveAuditCommand(), newMoveRestoreCommand(), newMovePurgeCommand())
+		newMoveCutoverCommand(), newMoveAbortCommand(), newMoveRevertCommand(), newMoveAuditCommand(), newMoveRestoreCommand(), newMovePurgeCommand(), newMoveReportCommand())
 }
 
 // moveMethod is a method expression of operatorClient that acts on a tenant's latest move.
@@ -59,7 +60,11 @@ func getProgressWriter(cmd *cobra.Command) io.Writer {
 }
 
 // moveWaiter holds the --timeout flag of a command that waits for a move.
-type moveWaiter struct{ timeout time.Duration }
+type moveWaiter struct {
+	timeout time.Duration
+	// timeoutEffect is a sentence for the error, if the timeout ends more than the wait.
+	timeoutEffect string
+}
 
 func (w *moveWaiter) addTimeoutFlag(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&w.timeout, "timeout", w.timeout, "exit 1 after waiting this long, while the move continues; 0 sets no limit")
@@ -69,14 +74,18 @@ func (w *moveWaiter) addTimeoutFlag(cmd *cobra.Command) {
 func (w *moveWaiter) followMove(ctx context.Context, client operatorClient, move *cellshiftv1.Move,
 	condition moveview.Condition, onUpdate func(*cellshiftv1.Move),
 ) (*cellshiftv1.Move, error) {
+	timeoutErr := fmt.Errorf("timed out after %s", w.timeout)
 	if w.timeout != 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, w.timeout, fmt.Errorf("timed out after %s", w.timeout))
+		ctx, cancel = context.WithTimeoutCause(ctx, w.timeout, timeoutErr)
 		defer cancel()
 	}
 	move, err := moveview.Follow(ctx, client, move, condition, onUpdate)
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w in phase %s. The move continues: %s", err, moveview.FormatPhase(move), moveview.FormatCommand("watch", move.GetTenant()))
+		if w.timeoutEffect != "" && errors.Is(context.Cause(ctx), timeoutErr) {
+			err = fmt.Errorf("%w\n%s", err, w.timeoutEffect)
+		}
 	}
 	return move, err
 }

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
+
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/moveview"
@@ -17,8 +20,31 @@ func newMoveResumeCommand() *cobra.Command {
 }
 
 func newMoveCutoverCommand() *cobra.Command {
-	return newWaitingMoveCommand("cutover", "Cut over as soon as the move is ready, and wait until the target owns the tenant",
-		operatorClient.CutoverMove, moveview.NewPhaseCondition(cellshiftv1.Phase_PHASE_MOVED))
+	waiter := moveWaiter{timeoutEffect: "The request has ended: a cutover that has not committed needs another, unless the move is automatic"}
+	var returnsAtOnce, cancels, skipsHook bool
+	// The controllers end the request, so that it also ends if this process is killed.
+	method := func(client operatorClient, ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+		if cancels {
+			return client.CancelCutover(ctx, request)
+		}
+		request.CutoverTimeout, request.SkipHook = durationpb.New(waiter.timeout), skipsHook
+		return client.CutoverMove(ctx, request)
+	}
+	cmd := newTenantMoveCommand("cutover", "Cut over as soon as the move is ready, and wait until the target owns the tenant", method,
+		func(cmd *cobra.Command, client operatorClient, move *cellshiftv1.Move) error {
+			if returnsAtOnce || cancels {
+				return printMove(cmd, move)
+			}
+			_, err := waiter.waitForMove(cmd, client, move, moveview.NewPhaseCondition(cellshiftv1.Phase_PHASE_MOVED))
+			return err
+		})
+	cmd.Flags().DurationVar(&waiter.timeout, "timeout", 0, "end the request after this long, and exit 1; 0 sets no limit")
+	cmd.Flags().BoolVar(&returnsAtOnce, "no-wait", false, "return once the request is recorded")
+	cmd.Flags().BoolVar(&skipsHook, "skip-hook", false, "do not wait for the cutover hook")
+	cmd.Flags().BoolVar(&cancels, "cancel", false, "withdraw the request and the move's window, and keep the move at ready until the next request")
+	cmd.MarkFlagsMutuallyExclusive("cancel", "timeout")
+	cmd.MarkFlagsMutuallyExclusive("cancel", "skip-hook")
+	return cmd
 }
 
 func newMoveAbortCommand() *cobra.Command {
@@ -60,7 +86,7 @@ func newWaitingMoveCommand(verb, summary string, method moveMethod, condition mo
 
 func newMoveLimitsCommand() *cobra.Command {
 	limits := &cellshiftv1.Limits{}
-	var cancelWritersAfterMS int64
+	options := &cellshiftv1.MoveOptions{}
 	cmd := &cobra.Command{
 		Use:   "limits TENANT",
 		Short: "Change the limits of a running move; a flag that is not given keeps its value",
@@ -76,7 +102,11 @@ func newMoveLimitsCommand() *cobra.Command {
 				Deadline:          limits.GetDeadline(),
 				WalBudgetBytes:    getChangedFlag(cmd, "wal-budget", &limits.WalBudgetBytes),
 
-				CancelWritersAfterMs: getChangedFlag(cmd, "cancel-writers-after", &cancelWritersAfterMS),
+				CancelWritersAfterMs: getChangedFlag(cmd, "cancel-writers-after", &options.CancelWritersAfterMs),
+				MaxTotalPauseMs:      getChangedFlag(cmd, "max-total-pause", &options.MaxTotalPauseMs),
+				MaxBackPressureMs:    getChangedFlag(cmd, "max-back-pressure", &options.MaxBackPressureMs),
+				NoBackPressure:       getChangedFlag(cmd, "no-back-pressure", &options.NoBackPressure),
+				CutoverWindow:        getChangedFlag(cmd, windowFlag, cmp.Or(options.GetCutoverWindow(), &cellshiftv1.CutoverWindow{})),
 			})
 			if err != nil {
 				return err
@@ -85,7 +115,8 @@ func newMoveLimitsCommand() *cobra.Command {
 		}),
 	}
 	addLimitFlags(cmd, limits)
-	addCancelWritersFlag(cmd, &cancelWritersAfterMS)
-	cmd.MarkFlagsOneRequired("cancel-writers-after", "deadline", "max-streams", "max-rate", "unthrottled", "wal-budget")
+	addDelayFlags(cmd, options)
+	addWindowFlag(cmd, options)
+	cmd.MarkFlagsOneRequired("cancel-writers-after", windowFlag, "deadline", "max-back-pressure", "max-streams", "max-rate", "max-total-pause", "no-back-pressure", "unthrottled", "wal-budget")
 	return cmd
 }

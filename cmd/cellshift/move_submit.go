@@ -21,8 +21,8 @@ func newMoveSubmitCommand() *cobra.Command {
 		Short: "Queue the moves in a CSV file",
 		Long: `Queue the moves in a CSV file, or in standard input if FILE is -.
 
-The header names the columns tenant and to, and optionally cutover, on_collision, priority
-and note. An empty optional value takes the value of the flag. A mistake in the file queues
+The header names the columns tenant and to, and optionally cutover, cutover_start, cutover_end,
+on_collision, priority and note. An empty optional value takes the value of the flag. A mistake in the file queues
 nothing. After that each move is queued or refused by itself, and any refusal exits 1.
 
   tenant,to,cutover,priority
@@ -70,8 +70,12 @@ func planBatch(cmd *cobra.Command, client operatorClient, request *cellshiftv1.S
 
 func formatRequestRow(request *cellshiftv1.StartMoveRequest) []string {
 	options := request.GetOptions()
+	cutover := apijson.FormatEnum(options.GetCutover())
+	if window := options.GetCutoverWindow(); window != nil {
+		cutover = moveview.FormatWindow(window)
+	}
 	return []string{
-		request.GetTenant(), request.GetTarget(), apijson.FormatEnum(options.GetCutover()),
+		request.GetTenant(), request.GetTarget(), cutover,
 		apijson.FormatEnum(options.GetOnCollision()), strconv.Itoa(int(options.GetPriority())),
 	}
 }
@@ -91,7 +95,7 @@ func submitMoves(cmd *cobra.Command, client operatorClient, request *cellshiftv1
 	}
 	results := response.GetResults()
 	if wait {
-		if err := waitForResults(cmd, client, results); err != nil {
+		if err := waitForResults(cmd, client, results, checkMoved); err != nil {
 			return err
 		}
 	}
@@ -116,14 +120,14 @@ func submitMoves(cmd *cobra.Command, client operatorClient, request *cellshiftv1
 }
 
 // waitForResults replaces the move and the error of each queued result with its ending.
-func waitForResults(cmd *cobra.Command, client operatorClient, results []*cellshiftv1.StartMoveResult) error {
+func waitForResults(cmd *cobra.Command, client operatorClient, results []*cellshiftv1.StartMoveResult, condition moveview.Condition) error {
 	var tenants []string
 	for _, result := range results {
 		if result.GetError() == "" {
 			tenants = append(tenants, result.GetMove().GetTenant())
 		}
 	}
-	endings, err := waitForBatch(cmd, client, tenants)
+	endings, err := waitForBatch(cmd, client, tenants, condition)
 	for _, result := range results {
 		if ending, ok := endings[result.GetMove().GetTenant()]; ok {
 			result.Move = ending.move

@@ -8,7 +8,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/moveview"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 func newMoveVerifyCommand() *cobra.Command {

@@ -7,11 +7,11 @@ import (
 	"github.com/spf13/cobra"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 func addJumpsFlag(cmd *cobra.Command, isDryRun *bool) {
-	cmd.Flags().BoolVar(isDryRun, "dry-run", false, "only print the sequences that would jump to a range of their cell")
+	cmd.Flags().BoolVar(isDryRun, "dry-run", false, "only print the sequences that would jump to a range of their cell, and the sessions that a new guarded role would affect")
 }
 
 // printSequenceJumps prints the result of a dry run, and otherwise a notice on standard error if there is any jump.
@@ -31,8 +31,12 @@ func printSequenceJumps(cmd *cobra.Command, client operatorClient, request *cell
 		})
 	}
 	if isDryRun {
-		return printResponse(cmd, response, writeJumps)
+		return printResponse(cmd, response, func(out io.Writer) {
+			writeJumps(out)
+			writeProblems(out, response.GetProblems())
+		})
 	}
+	writeProblems(cmd.ErrOrStderr(), response.GetProblems())
 	if len(response.GetJumps()) > 0 {
 		writeJumps(cmd.ErrOrStderr())
 	}

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 func newSettingsCommand() *cobra.Command {
@@ -40,7 +40,7 @@ func newSettingsGetCommand() *cobra.Command {
 
 func newSettingsSetCommand() *cobra.Command {
 	values := &cellshiftv1.Settings{}
-	var reverseDuration, maxPause time.Duration
+	var reverseDuration, maxPause, hookTimeout time.Duration
 	cmd := &cobra.Command{
 		Use:   "set",
 		Short: "Change settings; a flag that is not given keeps its value, and 0 selects the default",
@@ -51,16 +51,18 @@ func newSettingsSetCommand() *cobra.Command {
 		RunE: runWithOperator(func(cmd *cobra.Command, client operatorClient, _ []string) error {
 			windows := slices.DeleteFunc(values.GetCutoverWindows(), func(window string) bool { return window == "" })
 			response, err := client.UpdateSettings(cmd.Context(), &cellshiftv1.UpdateSettingsRequest{
-				MaxMoves:          getChangedFlag(cmd, "max-moves", &values.MaxMoves),
-				MaxMovesPerSource: getChangedFlag(cmd, "max-moves-per-source", &values.MaxMovesPerSource),
-				MaxMovesPerTarget: getChangedFlag(cmd, "max-moves-per-target", &values.MaxMovesPerTarget),
-				CutoverWindows:    getChangedFlag(cmd, "cutover-window", &cellshiftv1.CutoverWindows{Windows: windows}),
-				ReverseDuration:   getChangedFlag(cmd, "reverse-duration", durationpb.New(reverseDuration)),
-				MaxPause:          getChangedFlag(cmd, "max-pause", durationpb.New(maxPause)),
-				MaxReverseJobs:    getChangedFlag(cmd, "max-reverse-jobs", &values.MaxReverseJobs),
-				WalBudgetBytes:    getChangedFlag(cmd, "wal-budget", &values.WalBudgetBytes),
-				AutoPurge:         getChangedFlag(cmd, "auto-purge", &values.AutoPurge),
-				WebhookUrl:        getChangedFlag(cmd, "webhook-url", &values.WebhookUrl),
+				MaxMoves:           getChangedFlag(cmd, "max-moves", &values.MaxMoves),
+				MaxMovesPerSource:  getChangedFlag(cmd, "max-moves-per-source", &values.MaxMovesPerSource),
+				MaxMovesPerTarget:  getChangedFlag(cmd, "max-moves-per-target", &values.MaxMovesPerTarget),
+				CutoverWindows:     getChangedFlag(cmd, "cutover-window", &cellshiftv1.CutoverWindows{Windows: windows}),
+				ReverseDuration:    getChangedFlag(cmd, "reverse-duration", durationpb.New(reverseDuration)),
+				MaxPause:           getChangedFlag(cmd, "max-pause", durationpb.New(maxPause)),
+				MaxReverseJobs:     getChangedFlag(cmd, "max-reverse-jobs", &values.MaxReverseJobs),
+				WalBudgetBytes:     getChangedFlag(cmd, "wal-budget", &values.WalBudgetBytes),
+				AutoPurge:          getChangedFlag(cmd, "auto-purge", &values.AutoPurge),
+				WebhookUrl:         getChangedFlag(cmd, "webhook-url", &values.WebhookUrl),
+				CutoverHookUrl:     getChangedFlag(cmd, "cutover-hook-url", &values.CutoverHookUrl),
+				CutoverHookTimeout: getChangedFlag(cmd, "cutover-hook-timeout", durationpb.New(hookTimeout)),
 			})
 			if err != nil {
 				return err
@@ -79,8 +81,10 @@ func newSettingsSetCommand() *cobra.Command {
 	flags.BoolVar(&values.AutoPurge, "auto-purge", false, "delete each old copy, also an existing one, when its audit has passed and the reverse duration has elapsed")
 	flags.Var(sizeValue{&values.WalBudgetBytes}, "wal-budget", "most WAL to retain on a source cell, such as 4GiB")
 	flags.StringVar(&values.WebhookUrl, "webhook-url", "", "URL that receives a POST for each change of phase; '' removes it")
+	flags.StringVar(&values.CutoverHookUrl, "cutover-hook-url", "", "URL that receives a POST each second while a cutover is due, and holds it until the status is 200 or 204; '' removes it")
+	flags.DurationVar(&hookTimeout, "cutover-hook-timeout", 0, "how long the cutover hook is called, before the move waits for 'move cutover' or the next window")
 	cmd.MarkFlagsOneRequired("max-moves", "max-moves-per-source", "max-moves-per-target", "cutover-window",
-		"max-pause", "reverse-duration", "max-reverse-jobs", "auto-purge", "wal-budget", "webhook-url")
+		"max-pause", "reverse-duration", "max-reverse-jobs", "auto-purge", "wal-budget", "webhook-url", "cutover-hook-url", "cutover-hook-timeout")
 	return cmd
 }
 
@@ -97,6 +101,8 @@ func printSettings(cmd *cobra.Command, settings *cellshiftv1.Settings) error {
 			{"auto-purge", strconv.FormatBool(settings.GetAutoPurge())},
 			{"wal-budget", textformat.FormatBytes(settings.GetWalBudgetBytes())},
 			{"webhook-url", cmp.Or(settings.GetWebhookUrl(), "none")},
+			{"cutover-hook-url", cmp.Or(settings.GetCutoverHookUrl(), "none")},
+			{"cutover-hook-timeout", settings.GetCutoverHookTimeout().AsDuration().String()},
 		})
 	})
 }

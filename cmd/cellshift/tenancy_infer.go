@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -13,8 +14,8 @@ import (
 )
 
 func newTenancyInferCommand() *cobra.Command {
-	var dsn, root, key, globalHome string
-	var sharedTables []string
+	var dsn, root, key, globalHome, previousPath string
+	var sharedTables, columnTexts []string
 	command := &cobra.Command{
 		Use:   "infer --dsn DSN --root TABLE",
 		Short: "Draft a tenancy file from a database's catalog",
@@ -23,8 +24,9 @@ func newTenancyInferCommand() *cobra.Command {
 Review the rules and references that are marked GUESSED. The tables and sequences that are
 UNCLASSIFIED, and the *_id columns whose table is UNRESOLVED, block every move.
 The command changes nothing, and needs no controller.`,
-		Example: `  cellshift tenancy infer --dsn "$CELL_1_DSN" --root public.organizations > tenancy.yaml`,
-		Args:    cobra.NoArgs,
+		Example: `  cellshift tenancy infer --dsn "$CELL_1_DSN" --root public.organizations > tenancy.yaml
+  cellshift tenancy infer --dsn "$CELL_1_DSN" --root public.organizations --column repo_id=repository --previous tenancy.yaml > next.yaml`,
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var names []tenancy.TableName
 			for _, text := range append([]string{root}, sharedTables...) {
@@ -34,6 +36,12 @@ The command changes nothing, and needs no controller.`,
 				}
 				names = append(names, name)
 			}
+			options := infer.Options{Root: names[0], Key: key, Shared: names[1:], GlobalHome: globalHome, Columns: infer.ColumnTargets{}}
+			for _, text := range columnTexts {
+				if err := options.Columns.Add(text); err != nil {
+					return newUsageError("%w", err)
+				}
+			}
 			if err := pg.CheckDSN(domain.DSN(dsn)); err != nil {
 				return newUsageError("--dsn: %w", err)
 			}
@@ -42,7 +50,7 @@ The command changes nothing, and needs no controller.`,
 				return err
 			}
 			defer pg.Close(conn)
-			draft, err := infer.CreateDraft(cmd.Context(), conn, infer.Options{Root: names[0], Key: key, Shared: names[1:], GlobalHome: globalHome})
+			draft, err := createDraft(cmd, conn, options, previousPath)
 			if err != nil {
 				return err
 			}
@@ -51,9 +59,9 @@ The command changes nothing, and needs no controller.`,
 				for _, warning := range draft.Warnings {
 					fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %s.\n", warning)
 				}
-				fmt.Fprintf(cmd.ErrOrStderr(), "Tables: %d declared, %d guessed, %d unclassified. Unresolved columns: %d. Unclassified sequences: %d.\nNext: review the comments, then run cellshift tenancy apply FILE\n",
+				fmt.Fprintf(cmd.ErrOrStderr(), "Tables: %d declared, %d guessed, %d unclassified. Unresolved columns: %d. Unclassified sequences: %d. Keys that are unique per cell: %d.\nNext: review the comments, then run cellshift tenancy apply FILE\n",
 					draft.CountTables(infer.ConfidenceDeclared), draft.CountTables(infer.ConfidenceGuessed), draft.CountTables(infer.ConfidenceUnclassified),
-					draft.UnresolvedColumnCount, len(draft.Sequences))
+					draft.UnresolvedColumnCount, len(draft.Sequences), len(draft.UniqueKeys))
 			})
 		},
 	}
@@ -63,6 +71,23 @@ The command changes nothing, and needs no controller.`,
 	flags.StringVar(&key, "key", "", "column of the root table that identifies a tenant (default: its primary key)")
 	flags.StringArrayVar(&sharedTables, "shared", nil, "table whose rows several tenants use (repeatable)")
 	flags.StringVar(&globalHome, "global-home", infer.DefaultGlobalHome, "name of the cell on which the draft's global tables are writable")
+	flags.StringArrayVar(&columnTexts, "column", nil, "COLUMN=TABLE or COLUMN=none: what every column of that name without a foreign key references (repeatable)")
+	flags.StringVar(&previousPath, "previous", "", "an earlier draft, whose edits and --column answers are kept; write the output to another file")
 	requireFlags(command, "dsn", "root")
 	return command
+}
+
+func createDraft(cmd *cobra.Command, conn *pgx.Conn, options infer.Options, previousPath string) (*infer.Draft, error) {
+	if previousPath == "" {
+		return infer.CreateDraft(cmd.Context(), conn, options)
+	}
+	previous, err := readInputFile(cmd, previousPath, tenancy.MaxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	draft, err := infer.UpdateDraft(cmd.Context(), conn, options, previous)
+	if err != nil {
+		return nil, fmt.Errorf("update %s: %w", previousPath, err)
+	}
+	return draft, nil
 }

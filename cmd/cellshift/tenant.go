@@ -10,7 +10,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/apijson"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 func newTenantCommand() *cobra.Command {
@@ -89,10 +89,13 @@ func formatTenantRow(tenant *cellshiftv1.Tenant) []string {
 	if cells := tenant.GetDuplicateCells(); len(cells) > 0 {
 		move = "blocked: the key is also on " + strings.Join(cells, ", ")
 	}
-	route := tenant.GetRoute()
+	route, rowCount, size := tenant.GetRoute(), textformat.FormatCount(tenant.GetRows()), textformat.FormatBytes(tenant.GetSizeBytes())
+	if tenant.GetSizeBytes() < tenant.GetSizeResolutionBytes() {
+		rowCount, size = "unknown", "under "+textformat.FormatBytes(tenant.GetSizeResolutionBytes())
+	}
 	return []string{
 		route.GetTenant(), route.GetCell(), strconv.FormatInt(route.GetEpoch(), 10),
-		textformat.FormatCount(tenant.GetRows()), textformat.FormatBytes(tenant.GetSizeBytes()),
+		rowCount, size,
 		strconv.FormatFloat(tenant.GetWritesPerSecond(), 'f', 1, 64), move,
 	}
 }

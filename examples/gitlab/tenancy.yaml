@@ -617,35 +617,35 @@ tables:
   public.zoom_meetings: {parent: {column: project_id, table: public.projects}}
 
   # Attached to tenants through a join table. A table with a row that several tenants use, such as users, must be global instead.
-  public.analytics_cycle_analytics_stage_event_hashes: shared
-  public.bulk_imports: shared
-  public.ci_runners: shared
-  public.clusters: shared
-  public.clusters_applications_knative: shared
-  public.deploy_tokens: shared
-  public.experiments: shared
-  public.fork_networks: shared
-  public.gpg_key_subkeys: shared
-  public.gpg_keys: shared
-  public.group_deploy_keys: shared
-  public.jira_connect_installations: shared
-  public.keys: shared
-  public.lfs_objects: shared
-  public.merge_request_diff_commit_users: shared
-  public.oauth_applications: shared
-  public.packages_dependencies: shared
-  public.personal_access_tokens: shared
-  public.pool_repositories: shared
-  public.programming_languages: shared
-  public.sbom_component_versions: shared
-  public.sbom_components: shared
-  public.sbom_sources: shared
-  public.software_licenses: shared
-  public.tags: shared
-  public.topics: shared
-  public.users: shared
-  public.x509_certificates: shared
-  public.x509_issuers: shared
+  public.analytics_cycle_analytics_stage_event_hashes: {kind: shared, unreferenced: stay}
+  public.bulk_imports: {kind: shared, unreferenced: stay}
+  public.ci_runners: {kind: shared, unreferenced: stay}
+  public.clusters: {kind: shared, unreferenced: stay}
+  public.clusters_applications_knative: {kind: shared, unreferenced: stay}
+  public.deploy_tokens: {kind: shared, unreferenced: stay}
+  public.experiments: {kind: shared, unreferenced: stay}
+  public.fork_networks: {kind: shared, unreferenced: stay}
+  public.gpg_key_subkeys: {kind: shared, unreferenced: stay}
+  public.gpg_keys: {kind: shared, unreferenced: stay}
+  public.group_deploy_keys: {kind: shared, unreferenced: stay}
+  public.jira_connect_installations: {kind: shared, unreferenced: stay}
+  public.keys: {kind: shared, unreferenced: stay}
+  public.lfs_objects: {kind: shared, unreferenced: stay}
+  public.merge_request_diff_commit_users: {kind: shared, unreferenced: stay}
+  public.oauth_applications: {kind: shared, unreferenced: stay}
+  public.packages_dependencies: {kind: shared, unreferenced: stay}
+  public.personal_access_tokens: {kind: shared, unreferenced: stay}
+  public.pool_repositories: {kind: shared, unreferenced: stay}
+  public.programming_languages: {kind: shared, unreferenced: stay}
+  public.sbom_component_versions: {kind: shared, unreferenced: stay}
+  public.sbom_components: {kind: shared, unreferenced: stay}
+  public.sbom_sources: {kind: shared, unreferenced: stay}
+  public.software_licenses: {kind: shared, unreferenced: stay}
+  public.tags: {kind: shared, unreferenced: stay}
+  public.topics: {kind: shared, unreferenced: stay}
+  public.users: {kind: shared, unreferenced: stay}
+  public.x509_certificates: {kind: shared, unreferenced: stay}
+  public.x509_issuers: {kind: shared, unreferenced: stay}
 
   # The same on every cell.
   public.application_setting_terms: reference

@@ -23,6 +23,9 @@ import (
 // controller can recognize a call that another controller has already applied.
 const RequestIDHeader = "Cellshift-Request-Id"
 
+// VersionHeader has the release of the calling process.
+const VersionHeader = "Cellshift-Version"
+
 // FollowerHeader in a response makes the client send its next call to another controller. A mover
 // thus finds the leader, whose commit of a cutover takes one round trip less.
 const FollowerHeader = "Cellshift-Follower"
@@ -73,6 +76,8 @@ type Client struct {
 	Operator cellshiftv1connect.OperatorServiceClient
 	// Coordinator is Routes for RenewShares. It selects its controller separately, so that the other calls stay distributed.
 	Coordinator cellshiftv1connect.RouteServiceClient
+	// Reports is Routes for a router's other periodic calls. Like Coordinator, it takes about a second to leave a paused controller.
+	Reports cellshiftv1connect.RouteServiceClient
 
 	httpTransport *http.Transport
 }
@@ -103,14 +108,18 @@ func New(config Config) (*Client, error) {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}
-	failover := newFailoverClient(httpTransport, endpoints, config.Token)
+	failover := newFailoverClient(httpTransport, endpoints, config.Token, urgentTiming)
 	// Messages are small or sent once, so compression would only add latency.
 	uncompressed := connect.WithAcceptCompression("gzip", nil, nil)
+	newReportClient := func() cellshiftv1connect.RouteServiceClient {
+		return cellshiftv1connect.NewRouteServiceClient(newFailoverClient(httpTransport, endpoints, config.Token, reportTiming), placeholderURL, uncompressed)
+	}
 	return &Client{
 		Work:          cellshiftv1connect.NewWorkServiceClient(failover, placeholderURL, uncompressed),
 		Routes:        cellshiftv1connect.NewRouteServiceClient(failover, placeholderURL, uncompressed),
 		Operator:      cellshiftv1connect.NewOperatorServiceClient(failover, placeholderURL, uncompressed),
-		Coordinator:   cellshiftv1connect.NewRouteServiceClient(newFailoverClient(httpTransport, endpoints, config.Token), placeholderURL, uncompressed),
+		Coordinator:   newReportClient(),
+		Reports:       newReportClient(),
 		httpTransport: httpTransport,
 	}, nil
 }

@@ -2,6 +2,7 @@ package apiclient
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -16,7 +17,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // fakeController answers with its name, and stops answering anything once it is paused.
@@ -152,7 +153,7 @@ func TestCallsMoveToTheLeaderUnlessItIsUnreachable(t *testing.T) {
 		parsed, err := url.Parse(endpoint)
 		require.NoError(t, err)
 		return parsed
-	}), "")
+	}), "", urgentTiming)
 	getIndexAfterCall := func(index int) int {
 		response, err := http.DefaultClient.Get(endpoints[index] + "/readyz") //nolint:noctx // The server is local.
 		require.NoError(t, err)
@@ -163,4 +164,29 @@ func TestCallsMoveToTheLeaderUnlessItIsUnreachable(t *testing.T) {
 	require.Equal(t, []int{1, 1, 0}, sliceutil.Map([]int{0, 1, 2}, getIndexAfterCall))
 	client.failoverTime.Store(new(time.Now()))
 	require.Equal(t, []int{0, 1, 2}, sliceutil.Map([]int{0, 1, 2}, getIndexAfterCall))
+}
+
+func TestReportSendsFewRequestsToSlowControllers(t *testing.T) {
+	t.Parallel()
+	for name, handleRequest := range map[string]http.HandlerFunc{
+		"silent": func(_ http.ResponseWriter, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			<-request.Context().Done()
+		},
+		"refusing": func(response http.ResponseWriter, _ *http.Request) {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		},
+	} {
+		var requestCount atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			requestCount.Add(1)
+			handleRequest(response, request)
+		}))
+		t.Cleanup(server.Close)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		_, err := newClient(t, server.URL).Coordinator.RenewShares(ctx, &cellshiftv1.RenewSharesRequest{})
+		cancel()
+		require.Error(t, err)
+		require.LessOrEqual(t, requestCount.Load(), map[string]int32{"silent": 3, "refusing": 17}[name], name)
+	}
 }

@@ -13,19 +13,34 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/cellshift/cellshift/internal/util/backoff"
+	"github.com/cellshift/cellshift/internal/util/buildinfo"
 )
 
 const (
-	// A call that is unanswered for this long triggers a probe of its endpoint.
-	callProbeDelay = 100 * time.Millisecond
 	// Controllers send a message on every stream at least twice as often.
 	streamProbeDelay = 500 * time.Millisecond
-	probeTimeout     = 150 * time.Millisecond
 	retryDelay       = 25 * time.Millisecond
 	// A call fails when no controller has been ready for this long.
 	unavailableTimeout = 10 * time.Second
 	// After a call has failed over, FollowerHeader is ignored for this long, because the leader may be unreachable.
 	leaderSearchDelay = 30 * time.Second
+)
+
+// failoverTiming trades the time of a failover against the load that a slow controller gets from it.
+type failoverTiming struct {
+	// A call that is unanswered for probeDelay triggers a probe of its endpoint.
+	probeDelay, probeTimeout time.Duration
+	// The delay after a refusal doubles from retryDelay to maxRetryDelay.
+	maxRetryDelay time.Duration
+}
+
+var (
+	// urgentTiming is for calls on which a cutover, a client's request or an operator waits.
+	urgentTiming = failoverTiming{probeDelay: 100 * time.Millisecond, probeTimeout: 150 * time.Millisecond, maxRetryDelay: retryDelay}
+	// reportTiming is for the calls that every router repeats. With urgentTiming, a slow controller would get several times as many requests.
+	reportTiming = failoverTiming{probeDelay: 500 * time.Millisecond, probeTimeout: 400 * time.Millisecond, maxRetryDelay: 200 * time.Millisecond}
 )
 
 var errUnresponsive = errors.New("controller stopped responding")
@@ -39,13 +54,14 @@ type failoverClient struct {
 	transport http.RoundTripper
 	endpoints []*url.URL
 	token     string
+	timing    failoverTiming
 	preferred atomic.Int32
 	// failoverTime is when a call was last sent to a second endpoint, or nil.
 	failoverTime atomic.Pointer[time.Time]
 }
 
-func newFailoverClient(transport http.RoundTripper, endpoints []*url.URL, token string) *failoverClient {
-	client := &failoverClient{transport: transport, endpoints: endpoints, token: token}
+func newFailoverClient(transport http.RoundTripper, endpoints []*url.URL, token string, timing failoverTiming) *failoverClient {
+	client := &failoverClient{transport: transport, endpoints: endpoints, token: token, timing: timing}
 	client.preferred.Store(mathrand.Int32N(int32(len(endpoints)))) //nolint:gosec // Load distribution.
 	return client
 }
@@ -82,6 +98,7 @@ func (c *failoverClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	request = request.Clone(request.Context())
 	request.Header.Set(RequestIDHeader, rand.Text())
+	request.Header.Set(VersionHeader, buildinfo.Get().String())
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
@@ -95,10 +112,10 @@ func (c *failoverClient) Do(request *http.Request) (*http.Response, error) {
 }
 
 func (c *call) waitForResponse(ctx context.Context) (*http.Response, error) {
-	probeTimer := time.NewTimer(callProbeDelay)
+	probeTimer := time.NewTimer(c.client.timing.probeDelay)
 	defer probeTimer.Stop()
 	probes := make(chan bool, 1)
-	lastReady, lastError, refusalCount := time.Now(), errUnresponsive, 0
+	lastReady, lastError, refusalCount, retryIndex := time.Now(), errUnresponsive, 0, 0
 	for time.Since(lastReady) < unavailableTimeout {
 		select {
 		case <-ctx.Done():
@@ -111,7 +128,7 @@ func (c *call) waitForResponse(ctx context.Context) (*http.Response, error) {
 			} else {
 				c.transmitToNext()
 			}
-			probeTimer.Reset(callProbeDelay)
+			probeTimer.Reset(c.client.timing.probeDelay)
 		case result := <-c.outcomes:
 			cancel := c.cancels[result.index]
 			delete(c.cancels, result.index)
@@ -130,7 +147,8 @@ func (c *call) waitForResponse(ctx context.Context) (*http.Response, error) {
 				return nil, fmt.Errorf("no controller is reachable: %w", lastError)
 			}
 			if result.isTransient || refusalCount >= len(c.client.endpoints) {
-				time.Sleep(retryDelay)
+				time.Sleep(backoff.GetDelay(retryDelay, c.client.timing.maxRetryDelay, retryIndex))
+				retryIndex++
 			}
 			if result.index == c.latest {
 				c.transmitToNext()
@@ -197,7 +215,7 @@ func (c *call) cancelTransmissions() {
 }
 
 func (c *failoverClient) isReady(ctx context.Context, index int) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.timing.probeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.endpoints[index].JoinPath("readyz").String(), nil)
 	if err != nil {

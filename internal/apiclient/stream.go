@@ -9,7 +9,7 @@ import (
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/backoff"
+	"github.com/cellshift/cellshift/internal/util/backoff"
 )
 
 // streamTimeout ends a silent stream even if no other controller is ready.
@@ -27,12 +27,12 @@ type monitoredBody struct {
 func (c *failoverClient) monitorBody(ctx context.Context, index int, body io.ReadCloser, cancel context.CancelCauseFunc) io.ReadCloser {
 	monitored := &monitoredBody{ReadCloser: body, cancel: cancel}
 	monitored.timer = time.AfterFunc(streamTimeout, func() {
-		for start := monitored.readStart.Load(); start != nil && start == monitored.readStart.Load() && ctx.Err() == nil; {
+		for start, probeIndex := monitored.readStart.Load(), 0; start != nil && start == monitored.readStart.Load() && ctx.Err() == nil; probeIndex++ {
 			if time.Since(*start) > streamTimeout || (!c.isReady(ctx, index) && c.preferOther(ctx, index)) {
 				cancel(errUnresponsive)
 				return
 			}
-			time.Sleep(callProbeDelay)
+			time.Sleep(backoff.GetDelay(c.timing.probeDelay, streamProbeDelay, probeIndex))
 		}
 	})
 	monitored.timer.Stop()

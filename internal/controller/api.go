@@ -16,8 +16,8 @@ import (
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/controller/connquota"
 	"github.com/cellshift/cellshift/internal/controller/fleet"
-	"github.com/cellshift/cellshift/internal/controller/shares"
 )
 
 // MaxRequestBytes admits the backup of a large fleet. It applies after the token is checked.
@@ -42,9 +42,9 @@ const (
 
 // caller describes the request that a context belongs to.
 type caller struct {
-	role                   role
-	description, requestID string
-	arrivalTime            time.Time
+	role                            role
+	description, requestID, version string
+	arrivalTime                     time.Time
 }
 
 type callerKey struct{}
@@ -80,10 +80,10 @@ func (c *controller) authorizeRequests(next http.Handler) http.Handler {
 		case !c.config.Tokens.isPermitted(tokenRole, request.URL.Path):
 			writeError(response, request, connect.NewError(connect.CodePermissionDenied, errors.New("the "+string(tokenRole)+" token cannot call "+path.Base(request.URL.Path))))
 			return
-		case request.URL.Path == cellshiftv1connect.RouteServiceRenewSharesProcedure && !c.fleet.Shares.IsActive():
+		case request.URL.Path == cellshiftv1connect.RouteServiceRenewSharesProcedure && !c.fleet.Quotas.IsActive():
 			// The client tries its next endpoint. Behind a load balancer, only a new connection reaches another controller.
 			response.Header().Set("Connection", "close")
-			http.Error(response, shares.ErrNotCoordinator.Error(), http.StatusServiceUnavailable)
+			http.Error(response, connquota.ErrNotCoordinator.Error(), http.StatusServiceUnavailable)
 			return
 		case request.TLS != nil:
 			description += " " + request.TLS.PeerCertificates[0].Subject.CommonName
@@ -91,7 +91,10 @@ func (c *controller) authorizeRequests(next http.Handler) http.Handler {
 		if strings.HasPrefix(request.URL.Path, workPath) && c.store.IsFollower() {
 			response.Header().Set(apiclient.FollowerHeader, "true")
 		}
-		current := caller{role: tokenRole, description: description + " " + request.RemoteAddr, requestID: request.Header.Get(apiclient.RequestIDHeader), arrivalTime: time.Now()}
+		current := caller{
+			role: tokenRole, description: description + " " + request.RemoteAddr, requestID: request.Header.Get(apiclient.RequestIDHeader), arrivalTime: time.Now(),
+			version: request.Header.Get(apiclient.VersionHeader),
+		}
 		next.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), callerKey{}, current)))
 	})
 }
@@ -170,7 +173,7 @@ var errorCodes = []struct {
 	{authority.ErrInvalidState, connect.CodeFailedPrecondition},
 	{authority.ErrSuperseded, connect.CodeFailedPrecondition},
 	{authority.ErrTryLater, connect.CodeAborted},
-	{shares.ErrNotCoordinator, connect.CodeUnavailable},
+	{connquota.ErrNotCoordinator, connect.CodeUnavailable},
 	// Not UNAVAILABLE, which would make the client try every controller.
 	{fleet.ErrUnreachable, connect.CodeAborted},
 }

@@ -71,13 +71,18 @@ func formatRequest(request proto.Message) string {
 	switch typed := request.(type) {
 	case *cellshiftv1.AddCellRequest:
 		request = &cellshiftv1.AddCellRequest{Name: typed.GetName(), FinishRecovery: typed.GetFinishRecovery()}
+	case *cellshiftv1.ProvisionCellRequest:
+		request = &cellshiftv1.ProvisionCellRequest{Name: typed.GetName(), Template: typed.GetTemplate()}
 	case *cellshiftv1.RestoreRequest, *cellshiftv1.ApplyTenancyRequest:
 		return "{}"
 	case *cellshiftv1.UpdateSettingsRequest:
-		if typed.WebhookUrl != nil {
-			redacted := proto.CloneOf(typed)
-			redacted.WebhookUrl, request = new(redactURL(typed.GetWebhookUrl())), redacted
+		redacted := proto.CloneOf(typed)
+		for _, address := range []*string{redacted.WebhookUrl, redacted.CutoverHookUrl} {
+			if address != nil {
+				*address = redactURL(*address)
+			}
 		}
+		request = redacted
 	}
 	text, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(request) // It was decoded, so it is valid.
 	return truncateText(string(text))

@@ -10,7 +10,7 @@ import (
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 const (
@@ -70,7 +70,7 @@ func (c *controller) addCapacityCheck(plan *cellshiftv1.Plan, planned authority.
 	}
 	capacityCell, view := c.findCapacityCell(target), c.scheduler.NewStatusView()
 	plan.TargetCapacityBytes, plan.TargetUsedBytes = c.getCapacity(target)
-	for _, tenant := range c.fleet.ListTenantsWithJob() {
+	for _, tenant := range c.fleet.Tenants.ListTenantsWithJob() {
 		if job := tenant.GetJob(); job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && c.findCapacityCell(job.GetTarget()) == capacityCell && tenant.Key != planned.Key {
 			// The other tenant has the same schema, and so about the same share of indexes.
 			progress := view.GetMove(tenant, false).GetProgress()
@@ -108,7 +108,7 @@ func (s workService) CheckCapacity(ctx context.Context, request *cellshiftv1.Che
 // guardCapacities fails the moves that are filling a cell beyond stopCapacityFraction of its capacity, until ctx ends. The coordinator runs it.
 func (c *controller) guardCapacities(ctx context.Context) {
 	for authority.Sleep(ctx, capacityCheckInterval) {
-		for _, tenant := range c.fleet.ListTenantsWithJob() {
+		for _, tenant := range c.fleet.Tenants.ListTenantsWithJob() {
 			job := tenant.GetJob()
 			capacity, usedBytes := c.getCapacity(job.GetTarget())
 			usedBytes += job.GetTargetPeakWalBytes()

@@ -24,10 +24,11 @@ import (
 	"github.com/cellshift/cellshift/internal/controller/authority/member"
 	"github.com/cellshift/cellshift/internal/controller/dashboard"
 	"github.com/cellshift/cellshift/internal/controller/fleet"
+	"github.com/cellshift/cellshift/internal/controller/presence"
 	"github.com/cellshift/cellshift/internal/controller/routehub"
 	"github.com/cellshift/cellshift/internal/controller/scheduler"
-	"github.com/cellshift/cellshift/internal/latency"
-	"github.com/cellshift/cellshift/internal/telemetry"
+	"github.com/cellshift/cellshift/internal/util/latency"
+	"github.com/cellshift/cellshift/internal/util/telemetry"
 )
 
 // controller holds what the services share.
@@ -38,6 +39,7 @@ type controller struct {
 	scheduler *scheduler.Scheduler
 	hub       *routehub.Hub
 	history   *progressHistory
+	presence  *presence.Registry
 	metrics   *metrics
 	latencies latency.Aggregator
 	// member is nil with an external etcd.
@@ -45,11 +47,23 @@ type controller struct {
 	isCoordinator atomic.Bool
 }
 
+// errRestored outdates everything that a controller has derived from the authority, and every stream that it serves.
+var errRestored = errors.New("etcd has returned to an earlier revision, as after a restore from a snapshot")
+
 // Run serves until ctx ends, and then returns nil.
 func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	for {
+		if err := serveAuthority(ctx, config); !errors.Is(err, errRestored) {
+			return err
+		}
+		slog.Warn("the controller starts again", "cause", errRestored)
+	}
+}
+
+func serveAuthority(ctx context.Context, config Config) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen for the API: %w", err)
@@ -118,7 +132,7 @@ func (c *controller) run(ctx context.Context, api *atomic.Pointer[http.ServeMux]
 		defer closeStore()
 	}
 	c.fleet, c.hub, c.history = fleet.New(c.store), routehub.New(c.store), &progressHistory{}
-	c.scheduler = scheduler.New(c.store, c.fleet)
+	c.scheduler, c.presence = scheduler.New(c.store, c.fleet), presence.NewRegistry(c.store, c.config.Name)
 	c.metrics = registerMetrics(c)
 	defer c.metrics.unregisterCollectors()
 	api.Store(c.newAPIHandler())
@@ -128,18 +142,21 @@ func (c *controller) run(ctx context.Context, api *atomic.Pointer[http.ServeMux]
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	workers.Go(func() { c.fleet.RunRecovery(ctx, c.config.CutoverTimeout, c.metrics.countRecovery) })
+	workers.Go(func() { c.fleet.Recovery.RunRecovery(ctx, c.config.CutoverTimeout, c.metrics.countRecovery) })
 	workers.Go(func() { c.maintainDiskReserve(ctx) })
 	workers.Go(func() { c.sampleProgress(ctx) })
+	workers.Go(func() { c.presence.Run(ctx) })
 	workers.Go(func() { c.publishLatencies(ctx) })
 	workers.Go(func() {
-		c.runCoordinator(ctx, c.scheduler.Run, c.scheduler.RemoveExpiredRecords, c.fleet.RunMonitors, c.guardCapacities, c.fleet.Shares.Run, c.deliverPhaseEvents)
+		c.runCoordinator(ctx, c.scheduler.Run, c.scheduler.RemoveExpiredRecords, c.fleet.RunMonitors, c.guardCapacities, c.fleet.Quotas.Run, c.deliverPhaseEvents, c.callCutoverHooks)
 	})
 	select {
 	case <-ctx.Done():
 		return nil
 	case <-stopped:
 		return member.ErrStopped
+	case <-c.store.GetRestoreChannel():
+		return errRestored
 	}
 }
 

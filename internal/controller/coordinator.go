@@ -22,7 +22,7 @@ func (c *controller) runCoordinator(ctx context.Context, duties ...func(context.
 	incarnation := c.config.Name + "/" + authority.NewID()
 	isHolder := func() bool { return c.store.Coordinator.Get().GetIncarnation() == incarnation }
 	for ctx.Err() == nil {
-		c.claimCoordinator(ctx, incarnation)
+		c.followCoordinator(ctx, incarnation)
 		if !isHolder() {
 			continue
 		}
@@ -39,6 +39,32 @@ func (c *controller) runCoordinator(ctx context.Context, duties ...func(context.
 		endTerm()
 		workers.Wait()
 		c.isCoordinator.Store(false)
+	}
+}
+
+// followCoordinator returns when the record names another controller than at the call, or ctx ends. This
+// controller takes the record over if it expires, or if its holder is cut off from a cell that this one reaches.
+func (c *controller) followCoordinator(ctx context.Context, incarnation string) {
+	followed := c.store.Coordinator.Get().GetIncarnation()
+	ctx, cancel := context.WithCancel(ctx)
+	var prober sync.WaitGroup
+	defer prober.Wait()
+	defer cancel()
+	prober.Go(func() {
+		for c.fleet.Cells.WaitUntilBetterConnected(ctx) {
+			slog.Warn("replacing a coordinator that cannot reach a cell", "coordinator", followed)
+			if _, err := c.store.Coordinator.Update(ctx, func(record *authorityv1.Coordinator) error {
+				if record.GetIncarnation() == followed {
+					record.Incarnation, record.Renewal = incarnation, record.GetRenewal()+1
+				}
+				return nil
+			}); err == nil {
+				return
+			}
+		}
+	})
+	for ctx.Err() == nil && followed != incarnation && c.store.Coordinator.Get().GetIncarnation() == followed {
+		c.claimCoordinator(ctx, incarnation)
 	}
 }
 

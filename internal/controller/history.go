@@ -11,6 +11,7 @@ import (
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/util/latency"
 )
 
 const (
@@ -24,6 +25,8 @@ type series struct {
 	samples    []*cellshiftv1.ProgressSample
 	interval   time.Duration
 	updateTime time.Time
+	// neighbours has the source and the target.
+	neighbours [2]latency.Receiver
 }
 
 // progressHistory holds samples for plots. It is in memory only, so each controller has its own.
@@ -35,20 +38,24 @@ type progressHistory struct {
 func (c *controller) sampleProgress(ctx context.Context) {
 	for authority.Sleep(ctx, sampleInterval) {
 		view := c.scheduler.NewStatusView()
-		for _, tenant := range c.fleet.ListTenantsWithJob() {
+		for _, tenant := range c.fleet.Tenants.ListTenantsWithJob() {
 			if tenant.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD {
-				c.history.addSample(tenant.GetMove().GetId(), view.GetMove(tenant, false).GetProgress(), time.Now())
+				move := view.GetMove(tenant, false)
+				c.history.addSample(move, [2][]*cellshiftv1.CellLatency{c.listLatencies([]string{move.GetSource()}), c.listLatencies([]string{move.GetTarget()})}, time.Now())
 			}
 		}
 	}
 }
 
-func (h *progressHistory) addSample(moveID string, progress *cellshiftv1.Progress, now time.Time) {
+func (h *progressHistory) addSample(move *cellshiftv1.Move, latencies [2][]*cellshiftv1.CellLatency, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	current := h.byMove[moveID]
+	current, progress := h.byMove[move.GetId()], move.GetProgress()
 	if current == nil {
-		current = h.addSeries(moveID)
+		current = h.addSeries(move.GetId())
+	}
+	for index := range latencies {
+		current.neighbours[index].AddSeries(latencies[index], now)
 	}
 	if now.Sub(current.updateTime) < current.interval {
 		return
@@ -57,6 +64,7 @@ func (h *progressHistory) addSample(moveID string, progress *cellshiftv1.Progres
 	current.samples = append(current.samples, &cellshiftv1.ProgressSample{
 		Time: timestamppb.New(now), LagMs: progress.GetLagMs(), RetainedWalBytes: progress.GetRetainedWalBytes(),
 		RowsCopied: progress.GetRowsCopied(), BytesPerSecond: progress.GetBytesPerSecond(),
+		SourceNeighbourP99Ms: takeP99Ms(&current.neighbours[0], now), TargetNeighbourP99Ms: takeP99Ms(&current.neighbours[1], now),
 	})
 	if len(current.samples) > maxSampleCount {
 		var kept []*cellshiftv1.ProgressSample
@@ -65,6 +73,17 @@ func (h *progressHistory) addSample(moveID string, progress *cellshiftv1.Progres
 		}
 		current.samples, current.interval = kept, 2*current.interval
 	}
+}
+
+// takeP99Ms returns 0 if no request has arrived since the last call.
+func takeP99Ms(receiver *latency.Receiver, now time.Time) float64 {
+	window, _ := receiver.TakeWindow(now)
+	if window.GetCount() == 0 {
+		return 0
+	}
+	all := &window[latency.ClassStatement]
+	all.Add(&window[latency.ClassCommit], 1)
+	return 1000 * all.GetQuantile(0.99).Seconds()
 }
 
 // addSeries evicts the series that was updated least recently, if there are too many.

@@ -12,7 +12,7 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/scheduler"
-	"github.com/cellshift/cellshift/internal/latency"
+	"github.com/cellshift/cellshift/internal/util/latency"
 )
 
 const latencyPublishInterval = 250 * time.Millisecond

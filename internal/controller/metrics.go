@@ -160,7 +160,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	for _, mover := range c.scheduler.ListMovers() {
 		moverCount += convertFlag(mover.GetAlive())
 	}
-	for _, tenant := range c.fleet.ListTenantsWithJob() {
+	for _, tenant := range c.fleet.Tenants.ListTenantsWithJob() {
 		reverseCount += convertFlag(tenant.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE)
 		cutoverCount += convertFlag(tenant.GetCutover() != nil)
 	}
@@ -170,7 +170,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	report(moversGauge, moverCount)
 	report(reverseJobsGauge, reverseCount)
 	report(cutoversGauge, cutoverCount)
-	report(duplicatesGauge, float64(len(c.fleet.ListDuplicateTenants())))
+	report(duplicatesGauge, float64(len(c.fleet.Tenants.ListDuplicateTenants())))
 	report(webhookGauge, float64(len(c.store.PhaseEvents.List())))
 	report(budgetGauge, float64(c.store.GetSettings().GetWalBudgetBytes()))
 	for name, cell := range c.describeCells() {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -13,7 +14,7 @@ import (
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/scheduler"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 const backupChunkBytes = 1 << 20
@@ -22,7 +23,7 @@ var errExternalEtcd = authority.NewError(authority.ErrInvalidState, "the control
 
 func describeSettings(stored *cellshiftv1.Settings) *cellshiftv1.SettingsResponse {
 	settings := authority.ApplyDefaults(stored)
-	settings.WebhookUrl = redactURL(settings.GetWebhookUrl())
+	settings.WebhookUrl, settings.CutoverHookUrl = redactURL(settings.GetWebhookUrl()), redactURL(settings.GetCutoverHookUrl())
 	return &cellshiftv1.SettingsResponse{Settings: settings}
 }
 
@@ -39,6 +40,8 @@ func (s operatorService) UpdateSettings(ctx context.Context, request *cellshiftv
 		assignIfPresent(&settings.AutoPurge, request.AutoPurge)
 		assignIfPresent(&settings.WalBudgetBytes, request.WalBudgetBytes)
 		assignIfPresent(&settings.WebhookUrl, request.WebhookUrl)
+		assignIfPresent(&settings.CutoverHookUrl, request.CutoverHookUrl)
+		settings.CutoverHookTimeout = cmp.Or(request.GetCutoverHookTimeout(), settings.GetCutoverHookTimeout())
 		if request.CutoverWindows != nil {
 			settings.CutoverWindows = request.GetCutoverWindows().GetWindows()
 		}
@@ -55,7 +58,7 @@ func (s operatorService) UpdateSettings(ctx context.Context, request *cellshiftv
 
 func checkSettings(settings *cellshiftv1.Settings) error {
 	if min(settings.GetMaxMoves(), settings.GetMaxMovesPerSource(), settings.GetMaxMovesPerTarget(), settings.GetMaxReverseJobs()) < 0 ||
-		settings.GetWalBudgetBytes() < 0 || settings.GetReverseDuration().AsDuration() < 0 {
+		settings.GetWalBudgetBytes() < 0 || min(settings.GetReverseDuration().AsDuration(), settings.GetCutoverHookTimeout().AsDuration()) < 0 {
 		return authority.NewError(authority.ErrInvalidArgument, "a limit, a budget or a duration is negative")
 	}
 	if pause := settings.GetMaxPause().AsDuration(); pause != 0 && (pause < domain.MinMaxPause || pause > domain.MaxWriteWait) {
@@ -66,11 +69,16 @@ func checkSettings(settings *cellshiftv1.Settings) error {
 			return authority.NewError(authority.ErrInvalidArgument, "%w", err)
 		}
 	}
-	origin := redactURL(settings.GetWebhookUrl())
-	if settings.GetWebhookUrl() != "" && !strings.HasPrefix(origin, "http://") && !strings.HasPrefix(origin, "https://") {
-		return authority.NewError(authority.ErrInvalidArgument, "the webhook's URL must start with http:// or https:// and name a host")
+	for name, address := range map[string]string{"webhook": settings.GetWebhookUrl(), "cutover hook": settings.GetCutoverHookUrl()} {
+		if origin := redactURL(address); address != "" && !strings.HasPrefix(origin, "http://") && !strings.HasPrefix(origin, "https://") {
+			return authority.NewError(authority.ErrInvalidArgument, "the %s's URL must start with http:// or https:// and name a host", name)
+		}
 	}
 	return nil
+}
+
+func (s operatorService) ListProcesses(context.Context, *cellshiftv1.ListProcessesRequest) (*cellshiftv1.ListProcessesResponse, error) {
+	return &cellshiftv1.ListProcessesResponse{Processes: s.presence.ListProcesses()}, nil
 }
 
 func (s operatorService) ListMovers(context.Context, *cellshiftv1.ListMoversRequest) (*cellshiftv1.ListMoversResponse, error) {
@@ -100,6 +108,9 @@ func (s operatorService) ListMembers(ctx context.Context, _ *cellshiftv1.ListMem
 		return nil, errExternalEtcd
 	}
 	members, err := s.member.ListMembers(ctx)
+	for _, member := range members {
+		member.Down = s.presence.IsDown(member.GetName())
+	}
 	return &cellshiftv1.ListMembersResponse{Members: members}, err
 }
 
@@ -115,7 +126,13 @@ func (s operatorService) RemoveMember(ctx context.Context, request *cellshiftv1.
 	if s.member == nil {
 		return nil, errExternalEtcd
 	}
-	return &cellshiftv1.RemoveMemberResponse{}, s.member.RemoveMember(ctx, request.GetName())
+	if err := s.member.RemoveMember(ctx, request.GetName()); err != nil {
+		return nil, err
+	}
+	if request.GetName() != s.config.Name {
+		_ = s.presence.Forget(ctx, request.GetName()) // Otherwise its records expire.
+	}
+	return &cellshiftv1.RemoveMemberResponse{}, nil
 }
 
 func (s operatorService) Backup(ctx context.Context, request *cellshiftv1.BackupRequest, stream *connect.ServerStream[cellshiftv1.BackupResponse]) error {
@@ -142,5 +159,5 @@ func (s operatorService) Restore(ctx context.Context, request *cellshiftv1.Resto
 	if err != nil {
 		return nil, err
 	}
-	return s.fleet.Restore(ctx, backup, request.GetTrustRestartedCells(), sliceutil.Map(request.GetOmittedCells(), func(name string) domain.CellName { return domain.CellName(name) }))
+	return s.fleet.Admin.Restore(ctx, backup, request.GetTrustRestartedCells(), sliceutil.Map(request.GetOmittedCells(), func(name string) domain.CellName { return domain.CellName(name) }))
 }

@@ -26,7 +26,7 @@ const (
 )
 
 func (s operatorService) ApplyTenancy(ctx context.Context, request *cellshiftv1.ApplyTenancyRequest) (*cellshiftv1.ApplyTenancyResponse, error) {
-	return s.fleet.ApplyTenancy(ctx, request)
+	return s.fleet.Admin.ApplyTenancy(ctx, request)
 }
 
 func (s operatorService) GetTenancy(context.Context, *cellshiftv1.GetTenancyRequest) (*cellshiftv1.GetTenancyResponse, error) {
@@ -37,6 +37,16 @@ func (s operatorService) GetTenancy(context.Context, *cellshiftv1.GetTenancyRequ
 	return &cellshiftv1.GetTenancyResponse{File: file}, nil
 }
 
+func (s operatorService) PlanCell(ctx context.Context, request *cellshiftv1.PlanCellRequest) (*cellshiftv1.ProblemsResponse, error) {
+	problems, err := fleet.PlanCell(ctx, domain.DSN(request.GetDsn()), s.store.GetSettings().GetWalBudgetBytes())
+	return &cellshiftv1.ProblemsResponse{Problems: problems}, err
+}
+
+func (s operatorService) ProvisionCell(ctx context.Context, request *cellshiftv1.ProvisionCellRequest) (*cellshiftv1.ProblemsResponse, error) {
+	problems, err := s.fleet.Admin.ProvisionCell(ctx, request)
+	return &cellshiftv1.ProblemsResponse{Problems: problems}, err
+}
+
 func (s operatorService) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest) (*cellshiftv1.AddCellResponse, error) {
 	// An empty DSN would select the controller's own defaults.
 	if request.GetDsn() == "" {
@@ -45,7 +55,7 @@ func (s operatorService) AddCell(ctx context.Context, request *cellshiftv1.AddCe
 	if request.GetCapacityBytes() < 0 {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "the capacity of cell %q is %d bytes, expected 0 or more", request.GetName(), request.GetCapacityBytes())
 	}
-	response, err := s.fleet.AddCell(ctx, request, false)
+	response, err := s.fleet.Admin.AddCell(ctx, request, false)
 	if err == nil && request.CapacityBytes != nil {
 		err = s.setCapacity(ctx, request.GetName(), request.GetCapacityBytes())
 	}
@@ -61,23 +71,23 @@ func (c *controller) describeCells() map[string]*cellshiftv1.Cell {
 	for name, entry := range c.store.Cells.List() {
 		status := c.store.FleetStatus.Get().GetCells()[name]
 		cells[name] = &cellshiftv1.Cell{
-			Name: name, Address: entry.Value.GetAddress(), Draining: entry.Value.GetDraining(), Isolated: entry.Value.GetIsolated(), TenantCount: c.fleet.CountTenants(name),
-			Reachable: !c.fleet.IsUnreachable(name), Error: status.GetError(), ServerVersion: status.GetServerVersion(),
+			Name: name, Address: entry.Value.GetAddress(), Draining: entry.Value.GetDraining(), Isolated: entry.Value.GetIsolated(), TenantCount: c.fleet.Tenants.CountTenants(name),
+			Reachable: !c.fleet.Cells.IsUnreachable(name), Error: status.GetError(), ServerVersion: status.GetServerVersion(),
 			SizeBytes: status.GetSizeBytes(), WritesPerSecond: status.GetWritesPerSecond(), RetainedWalBytes: status.GetRetainedWalBytes(),
 			CapacityBytes: entry.Value.GetCapacityBytes(), Connections: status.GetConnections(), GlobalTables: status.GetGlobalTables(),
 		}
-		if _, err := c.fleet.GetReadyCell(name); err != nil {
+		if _, err := c.fleet.Cells.GetReadyCell(name); err != nil {
 			cells[name].Error = err.Error()
 		}
 	}
-	for _, tenant := range c.fleet.ListTenantsWithJob() {
+	for _, tenant := range c.fleet.Tenants.ListTenantsWithJob() {
 		job := tenant.GetJob()
 		if source, target := cells[job.GetSource()], cells[job.GetTarget()]; job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && source != nil && target != nil {
 			source.OutgoingMoves++
 			target.IncomingMoves++
 		}
 	}
-	for _, tenant := range slices.SortedFunc(slices.Values(c.fleet.ListTenantsWithOldCopy()), func(a, b authority.Tenant) int { return cmp.Compare(a.Key, b.Key) }) {
+	for _, tenant := range slices.SortedFunc(slices.Values(c.fleet.Tenants.ListTenantsWithOldCopy()), func(a, b authority.Tenant) int { return cmp.Compare(a.Key, b.Key) }) {
 		for _, name := range tenant.GetRetainedCells() {
 			if cell := cells[name]; cell != nil {
 				cell.OldCopyTenants = append(cell.OldCopyTenants, string(tenant.Key))
@@ -93,12 +103,12 @@ func (s operatorService) ListCells(context.Context, *cellshiftv1.ListCellsReques
 }
 
 func (s operatorService) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellRequest) (*cellshiftv1.RemoveCellResponse, error) {
-	count, err := s.fleet.RemoveCell(ctx, request)
+	count, err := s.fleet.Admin.RemoveCell(ctx, request)
 	return &cellshiftv1.RemoveCellResponse{RemovedTenantCount: count}, err
 }
 
 func (s operatorService) CreateTenant(ctx context.Context, request *cellshiftv1.CreateTenantRequest) (*cellshiftv1.CreateTenantResponse, error) {
-	tenant, err := s.fleet.CreateTenant(ctx, request.GetTenant(), request.GetCell())
+	tenant, err := s.fleet.Registrar.CreateTenant(ctx, request.GetTenant(), request.GetCell())
 	return &cellshiftv1.CreateTenantResponse{Route: tenant.GetRoute()}, err
 }
 
@@ -107,7 +117,7 @@ func (s operatorService) DeleteTenant(ctx context.Context, request *cellshiftv1.
 	if err != nil {
 		return nil, err
 	}
-	return &cellshiftv1.DeleteTenantResponse{Cell: tenant.GetCell()}, s.fleet.DeleteTenant(ctx, tenant)
+	return &cellshiftv1.DeleteTenantResponse{Cell: tenant.GetCell()}, s.fleet.Registrar.DeleteTenant(ctx, tenant)
 }
 
 // estimateTenants describes the tenants of cells. failures holds the cells whose tenants have no estimates.
@@ -118,7 +128,7 @@ func (s operatorService) estimateTenants(ctx context.Context, cells []string) (t
 	group.SetLimit(estimateConcurrency)
 	for _, name := range cells {
 		group.Go(func() error {
-			estimates, err := s.fleet.EstimateTenants(ctx, name)
+			estimates, err := s.fleet.Inspector.EstimateTenants(ctx, name)
 			mutex.Lock()
 			defer mutex.Unlock()
 			byCell[name] = estimates
@@ -136,6 +146,7 @@ func (s operatorService) estimateTenants(ctx context.Context, cells []string) (t
 			tenants = append(tenants, &cellshiftv1.Tenant{
 				Route: tenant.GetRoute(), Phase: tenant.GetMove().GetPhase(), Paused: tenant.GetMove().GetPaused(), DuplicateCells: tenant.GetDuplicateCells(),
 				Rows: int64(math.Round(estimate.Rows)), SizeBytes: int64(estimate.SizeBytes), WritesPerSecond: estimate.WritesPerSecond,
+				SizeResolutionBytes: int64(estimates[""].ResolutionBytes),
 			})
 		}
 	}
@@ -145,7 +156,7 @@ func (s operatorService) estimateTenants(ctx context.Context, cells []string) (t
 func (s operatorService) ListTenants(ctx context.Context, request *cellshiftv1.ListTenantsRequest) (*cellshiftv1.ListTenantsResponse, error) {
 	cells := slices.Collect(maps.Keys(s.store.Cells.List()))
 	if name := request.GetCell(); name != "" {
-		if _, err := s.fleet.GetReadyCell(name); err != nil {
+		if _, err := s.fleet.Cells.GetReadyCell(name); err != nil {
 			return nil, err
 		}
 		cells = []string{name}
@@ -166,7 +177,7 @@ func (s operatorService) ListTenants(ctx context.Context, request *cellshiftv1.L
 func (s operatorService) listOpenCells() []string {
 	var names []string
 	for name := range s.store.Cells.List() {
-		if record, err := s.fleet.GetReadyCell(name); err == nil && !record.GetDraining() && !record.GetIsolated() && !s.fleet.IsUnreachable(name) {
+		if record, err := s.fleet.Cells.GetReadyCell(name); err == nil && !record.GetDraining() && !record.GetIsolated() && !s.fleet.Cells.IsUnreachable(name) {
 			names = append(names, name)
 		}
 	}
@@ -200,7 +211,7 @@ func (s operatorService) measureCells(ctx context.Context, cells []string, metri
 func (s operatorService) DrainCell(ctx context.Context, request *cellshiftv1.DrainCellRequest) (*cellshiftv1.DrainCellResponse, error) {
 	name, targets := request.GetName(), request.GetTargets()
 	for _, cell := range append([]string{name}, targets...) {
-		if _, err := s.fleet.GetReadyCell(cell); err != nil {
+		if _, err := s.fleet.Cells.GetReadyCell(cell); err != nil {
 			return nil, err
 		}
 	}
@@ -232,7 +243,7 @@ func (s operatorService) DrainCell(ctx context.Context, request *cellshiftv1.Dra
 		return nil, err
 	}
 	delete(sizes, name)
-	hasRootRow, err := s.fleet.ReadRootKeys(ctx, name)
+	hasRootRow, err := s.fleet.Registrar.ReadRootKeys(ctx, name)
 	if err != nil {
 		return nil, err
 	}

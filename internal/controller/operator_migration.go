@@ -11,10 +11,10 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/fleet"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 const (
@@ -31,10 +31,12 @@ var errMigrationReplaced = authority.NewError(authority.ErrInvalidState,
 func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.BeginMigrationRequest) (*cellshiftv1.BeginMigrationResponse, error) {
 	id := cmp.Or(getCaller(ctx).requestID, authority.NewID())
 	var isReplacement bool
+	var pauseTime time.Time
 	_, err := s.store.Migration.Update(ctx, func(migration *authorityv1.Migration) error {
 		if migration.GetId() != id {
 			isReplacement, migration.Id, migration.StartTime = migration.GetId() != "", id, timestamppb.Now()
 		}
+		pauseTime = migration.GetStartTime().AsTime()
 		return s.store.CheckAvailableSince(getCaller(ctx).arrivalTime)
 	})
 	if err := cmp.Or(err, s.store.Synchronize(ctx)); err != nil {
@@ -46,17 +48,17 @@ func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.Begi
 		err = s.checkCellsAdded()
 	}
 	if err == nil {
-		err = s.fleet.RevokeLapsedLeases(ctx)
+		err = s.fleet.Admin.RevokeLapsedLeases(ctx)
 	}
 	if err == nil {
-		response.Cells, err = s.fleet.SetMigration(ctx, fence.MigrationID(id))
+		response.Cells, err = s.fleet.Admin.SetMigration(ctx, fence.MigrationID(id))
 	}
 	if err == nil {
-		err = s.recordMigratedCells(ctx, id, response.GetCells())
+		err = s.recordMigratedCells(ctx, id, pauseTime, response.GetCells())
 	}
 	// After an error the caller does not receive id. A migration that it replaced can have changed some cells only, so the moves then stay paused.
 	if err != nil && !isReplacement {
-		err = errors.Join(err, s.resumeJobs(context.WithoutCancel(ctx), id, false))
+		err = errors.Join(err, s.cancelUnstartedRun(context.WithoutCancel(ctx), id))
 	}
 	return response, err
 }
@@ -72,9 +74,21 @@ func (s operatorService) checkCellsAdded() error {
 	return nil
 }
 
-func (s operatorService) recordMigratedCells(ctx context.Context, id string, cells []*cellshiftv1.CellAddress) error {
+// cancelUnstartedRun resumes the moves unless the cells are recorded. Another transmission of the call has then succeeded, and its caller is migrating them.
+func (s operatorService) cancelUnstartedRun(ctx context.Context, id string) error {
 	_, err := s.store.Migration.Update(ctx, func(migration *authorityv1.Migration) error {
-		if migration.GetId() != id {
+		if migration.GetId() == id && len(migration.GetCells()) == 0 {
+			migration.Id = ""
+		}
+		return nil
+	})
+	return err
+}
+
+// recordMigratedCells fails if the moves have been resumed since pauseTime, even if another transmission of the call has paused them again.
+func (s operatorService) recordMigratedCells(ctx context.Context, id string, pauseTime time.Time, cells []*cellshiftv1.CellAddress) error {
+	_, err := s.store.Migration.Update(ctx, func(migration *authorityv1.Migration) error {
+		if migration.GetId() != id || !migration.GetStartTime().AsTime().Equal(pauseTime) {
 			return errMigrationReplaced
 		}
 		migration.Cells = sliceutil.Map(cells, (*cellshiftv1.CellAddress).GetName)
@@ -131,7 +145,7 @@ func (s operatorService) EndMigration(ctx context.Context, request *cellshiftv1.
 	if !isCurrentRun(migration, id) {
 		return nil, errMigrationReplaced
 	}
-	readyCells, err := s.fleet.SetMigration(ctx, "")
+	readyCells, err := s.fleet.Admin.SetMigration(ctx, "")
 	if err == nil && request.GetId() != "" {
 		err = checkMigratedCells(migration, readyCells)
 	}
@@ -141,6 +155,6 @@ func (s operatorService) EndMigration(ctx context.Context, request *cellshiftv1.
 	if err := s.resumeJobs(ctx, id, request.GetId() != ""); err != nil {
 		return nil, err
 	}
-	differences, failures := s.fleet.CompareCells(ctx)
+	differences, failures := s.fleet.Admin.CompareCells(ctx)
 	return &cellshiftv1.EndMigrationResponse{Differences: differences, Warnings: sliceutil.Map(failures, error.Error)}, nil
 }

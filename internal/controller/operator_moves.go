@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -17,8 +18,7 @@ import (
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/fleet"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/mover/preflight"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const maxListedMoves = 100_000
@@ -29,21 +29,10 @@ type operatorService struct{ *controller }
 func (s operatorService) findTenant(ctx context.Context, text string) (authority.Tenant, error) {
 	tenant, err := s.readTenant(ctx, text)
 	if err == nil && tenant.GetCell() == "" {
-		s.fleet.DiscoverTenants(ctx)
+		s.fleet.Registrar.DiscoverTenants(ctx)
 		tenant, err = s.store.ReadTenant(ctx, tenant.Key)
 	}
 	return tenant, cmp.Or(err, tenant.CheckRoute())
-}
-
-func (s operatorService) PlanMove(ctx context.Context, request *cellshiftv1.PlanMoveRequest) (*cellshiftv1.PlanMoveResponse, error) {
-	tenant, err := s.findTenant(ctx, request.GetTenant())
-	if err != nil {
-		return nil, err
-	}
-	plan, err := s.scheduler.PlanMove(ctx, tenant, request.GetTarget(), request.GetOnCollision())
-	s.addCapacityCheck(plan, tenant, request.GetTarget())
-	preflight.CompletePreparation(plan, tenant.Key, domain.CellName(request.GetTarget()), int64(maxCapacityFraction*float64(plan.GetTargetCapacityBytes())))
-	return &cellshiftv1.PlanMoveResponse{Source: tenant.GetCell(), Target: request.GetTarget(), Plan: plan}, err
 }
 
 func (s operatorService) StartMove(ctx context.Context, request *cellshiftv1.StartMoveRequest) (*cellshiftv1.MoveResponse, error) {
@@ -53,7 +42,7 @@ func (s operatorService) StartMove(ctx context.Context, request *cellshiftv1.Sta
 	}
 	// The admission checks every move but one that takes over the reverse job.
 	if tenant.GetJob().GetTarget() == request.GetTarget() {
-		if err := s.fleet.CheckNotLost(ctx, tenant); err != nil {
+		if err := s.fleet.Reconciler.CheckNotLost(ctx, tenant); err != nil {
 			return nil, err
 		}
 	}
@@ -67,11 +56,14 @@ func (s operatorService) StartMove(ctx context.Context, request *cellshiftv1.Sta
 // newStart returns the transition that starts a move. createTime orders the queued moves of one priority.
 func (s operatorService) newStart(ctx context.Context, request *cellshiftv1.StartMoveRequest, createTime time.Time) func(authority.Tenant) error {
 	return func(tenant authority.Tenant) error {
-		if err := cmp.Or(s.fleet.CheckAcceptsTenants(request.GetTarget()), checkOptions(request.GetOptions())); err != nil {
+		if err := cmp.Or(s.fleet.Cells.CheckAcceptsTenants(request.GetTarget()), checkOptions(request.GetOptions()), authority.CheckCutoverWindow(request.GetOptions())); err != nil {
 			return err
 		}
 		if source := request.GetSource(); source != "" && source != tenant.GetCell() {
 			return authority.NewError(authority.ErrInvalidState, "tenant %q is on cell %s, expected %s", tenant.Key, tenant.GetCell(), source)
+		}
+		if target := tenant.GetJob().GetTarget(); target != request.GetTarget() && s.fleet.Cells.IsUnreachable(target) {
+			tenant.PostponeAbort()
 		}
 		previous := tenant.Move
 		err := tenant.StartMove(getCaller(ctx).requestID, request.GetTarget(), request.GetOptions())
@@ -98,6 +90,11 @@ func (s operatorService) applyCommand(ctx context.Context, step failpoint.Name, 
 func checkOptions(options *cellshiftv1.MoveOptions) error {
 	if options.GetCancelWritersAfterMs() < 0 {
 		return authority.NewError(authority.ErrInvalidArgument, "cancel_writers_after_ms is %d, expected 0 or more", options.GetCancelWritersAfterMs())
+	}
+	for name, value := range map[string]int64{"max_total_pause_ms": options.GetMaxTotalPauseMs(), "max_back_pressure_ms": options.GetMaxBackPressureMs()} {
+		if maxValue := time.Duration(math.MaxInt64).Milliseconds(); value < 0 || value > maxValue {
+			return authority.NewError(authority.ErrInvalidArgument, "%s is %d, expected 0 to %d", name, value, maxValue)
+		}
 	}
 	return checkLimits(options.GetLimits())
 }
@@ -130,7 +127,7 @@ func (s operatorService) runBatch(ctx context.Context, moves []*cellshiftv1.Star
 	apply func(domain.TenantKey, func(authority.Tenant) error) (authority.Tenant, error),
 ) (*cellshiftv1.StartMovesResponse, error) {
 	if slices.ContainsFunc(moves, func(move *cellshiftv1.StartMoveRequest) bool { return s.store.Tenants.Get(move.GetTenant()) == nil }) {
-		s.fleet.DiscoverTenants(ctx)
+		s.fleet.Registrar.DiscoverTenants(ctx)
 	}
 	results := make([]*cellshiftv1.StartMoveResult, len(moves))
 	isListed := map[domain.TenantKey]bool{}
@@ -143,7 +140,7 @@ func (s operatorService) runBatch(ctx context.Context, moves []*cellshiftv1.Star
 		results[index] = &cellshiftv1.StartMoveResult{Tenant: move.GetTenant()}
 		key := domain.TenantKey(move.GetTenant())
 		if s.store.GetTenant(key).Tenant == nil {
-			key = s.fleet.NormalizeKey(ctx, move.GetTenant())
+			key = s.fleet.Registrar.NormalizeKey(ctx, move.GetTenant())
 		}
 		if isListed[key] {
 			results[index].Error = "the batch lists this tenant more than once"
@@ -220,7 +217,11 @@ func (s operatorService) ListMoves(ctx context.Context, request *cellshiftv1.Lis
 	limit := cmp.Or(max(0, int(request.GetLimit())), maxListedMoves)
 	search := strings.ToLower(request.GetSearch())
 	isMatch := func(move *cellshiftv1.Move) bool {
-		return search == "" || search == "paused" && move.GetPaused() || slices.ContainsFunc([]string{move.GetTenant(), move.GetSource(), move.GetTarget(), authority.GetPhaseName(move.GetPhase())},
+		phase := authority.GetPhaseName(move.GetPhase())
+		if move.GetPaused() {
+			phase = "paused"
+		}
+		return search == "" || slices.ContainsFunc([]string{move.GetTenant(), move.GetSource(), move.GetTarget(), phase},
 			func(text string) bool { return strings.Contains(strings.ToLower(text), search) })
 	}
 	isFailureSearch := search == authority.GetPhaseName(cellshiftv1.Phase_PHASE_FAILED)
@@ -300,7 +301,7 @@ func (s operatorService) AbortMove(ctx context.Context, request *cellshiftv1.Mov
 		return nil, err
 	}
 	if fleet.HasFailedActivation(tenant) && tenant.CheckMoveID(request.GetMoveId()) == nil {
-		if err := s.fleet.ReturnToSource(ctx, tenant); err != nil {
+		if err := s.fleet.Recovery.ReturnToSource(ctx, tenant); err != nil {
 			return nil, err
 		}
 	}
@@ -313,22 +314,32 @@ func (s operatorService) AbortMove(ctx context.Context, request *cellshiftv1.Mov
 }
 
 func (s operatorService) CutoverMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
-	return s.updateNamedMove(ctx, request, authority.Tenant.RequestCutover)
+	return s.updateNamedMove(ctx, request, func(tenant authority.Tenant) error {
+		err := tenant.RequestCutover(request.GetCutoverTimeout().AsDuration())
+		if err == nil && request.GetSkipHook() && authority.IsBeforeFlip(tenant.GetMove()) {
+			tenant.Move.CutoverHook = &cellshiftv1.CutoverHookStatus{State: cellshiftv1.CutoverHookState_CUTOVER_HOOK_STATE_SKIPPED}
+		}
+		return err
+	})
+}
+
+func (s operatorService) CancelCutover(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
+	return s.updateNamedMove(ctx, request, authority.Tenant.CancelCutover)
 }
 
 func (s operatorService) RevertMove(ctx context.Context, request *cellshiftv1.MoveRequest) (*cellshiftv1.MoveResponse, error) {
 	tenant, err := s.readTenant(ctx, request.GetTenant())
-	if err := cmp.Or(err, tenant.CheckMoveOrCopy(), s.fleet.CheckNotLost(ctx, tenant)); err != nil {
+	if err := cmp.Or(err, tenant.CheckMoveOrCopy(), s.fleet.Reconciler.CheckNotLost(ctx, tenant)); err != nil {
 		return nil, err
 	}
-	if err := s.fleet.RecoverPreviousOwner(ctx, tenant); err != nil {
+	if err := s.fleet.Recovery.RecoverPreviousOwner(ctx, tenant); err != nil {
 		return nil, err
 	}
 	return s.updateNamedMove(ctx, request, func(tenant authority.Tenant) error {
 		if err := tenant.RevertMove(getCaller(ctx).requestID); err != nil {
 			return err
 		}
-		return s.fleet.CheckAcceptsTenants(tenant.GetMove().GetTarget())
+		return s.fleet.Cells.CheckAcceptsTenants(tenant.GetMove().GetTarget())
 	})
 }
 
@@ -338,7 +349,7 @@ func (s operatorService) PromoteOldCopy(ctx context.Context, request *cellshiftv
 		if err := tenant.CheckMoveID(request.GetMoveId()); err != nil {
 			return nil, err
 		}
-		tenant, err = s.fleet.PromoteOldCopy(ctx, tenant, func(change func(authority.Tenant) error) (authority.Tenant, error) {
+		tenant, err = s.fleet.Recovery.PromoteOldCopy(ctx, tenant, func(change func(authority.Tenant) error) (authority.Tenant, error) {
 			return s.applyCommand(ctx, "update-move", tenant.Key, change)
 		})
 	}
@@ -365,7 +376,13 @@ func (s operatorService) SetMoveLimits(ctx context.Context, request *cellshiftv1
 		limits.Deadline = cmp.Or(request.GetDeadline(), limits.GetDeadline())
 		tenant.Move.Options.Limits = limits
 		assignIfPresent(&tenant.Move.Options.CancelWritersAfterMs, request.CancelWritersAfterMs)
-		return checkOptions(tenant.Move.GetOptions())
+		assignIfPresent(&tenant.Move.Options.MaxTotalPauseMs, request.MaxTotalPauseMs)
+		assignIfPresent(&tenant.Move.Options.MaxBackPressureMs, request.MaxBackPressureMs)
+		assignIfPresent(&tenant.Move.Options.NoBackPressure, request.NoBackPressure)
+		if err := checkOptions(tenant.Move.GetOptions()); err != nil || request.GetCutoverWindow() == nil {
+			return err
+		}
+		return tenant.SetCutoverWindow(request.GetCutoverWindow())
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/controller/presence"
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
@@ -62,8 +63,9 @@ func (s routeService) WatchRoutes(ctx context.Context, request *cellshiftv1.Watc
 	return s.hub.Stream(ctx, request.GetCursor(), stream.Send)
 }
 
-func (s routeService) RenewShares(_ context.Context, request *cellshiftv1.RenewSharesRequest) (*cellshiftv1.RenewSharesResponse, error) {
-	return s.fleet.RenewShares(request)
+func (s routeService) RenewShares(ctx context.Context, request *cellshiftv1.RenewSharesRequest) (*cellshiftv1.RenewSharesResponse, error) {
+	s.presence.RecordCall(presence.Identity{Role: cellshiftv1.ProcessRole_PROCESS_ROLE_ROUTER, Name: request.GetRouter()}, getCaller(ctx).version, request.GetIsFinal())
+	return s.fleet.Inspector.RenewShares(request)
 }
 
 // readTenant is a linearizable read that accepts any spelling of the key. The record is empty for an unknown tenant.
@@ -72,5 +74,5 @@ func (c *controller) readTenant(ctx context.Context, text string) (authority.Ten
 	if err != nil || tenant.Tenant != nil {
 		return tenant, err
 	}
-	return c.store.ReadTenant(ctx, c.fleet.NormalizeKey(ctx, text))
+	return c.store.ReadTenant(ctx, c.fleet.Registrar.NormalizeKey(ctx, text))
 }

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
-	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/util/backoff"
 )
 
 const (
@@ -85,27 +85,32 @@ func (c *controller) deliverPhaseEvent(ctx context.Context, entry authority.Entr
 }
 
 func postEvent(ctx context.Context, address string, event *authorityv1.PhaseEvent) error {
-	body, err := json.Marshal(webhookPayload{
+	status, err := postPayload(ctx, address, webhookPayload{
 		ID: event.GetId(), Time: event.GetTime().AsTime(), Move: event.GetMove(), Tenant: event.GetTenant(),
 		Source: event.GetSource(), Target: event.GetTarget(), Phase: authority.GetPhaseName(event.GetPhase()), Error: event.GetError(),
 	})
-	if err != nil {
+	if err != nil || status/100 == 2 {
 		return err
+	}
+	return fmt.Errorf("the response has status %d, expected 2xx", status)
+}
+
+// postPayload returns the response's status. Its error omits address, which is a secret.
+func postPayload(ctx context.Context, address string, payload webhookPayload) (status int, err error) {
+	body, err := json.Marshal(payload)
+	if err != nil {
+		return 0, err
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
 	if err != nil {
-		return errors.New("the URL is not valid")
+		return 0, errors.New("the URL is not valid")
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := webhookClient.Do(request)
-	if err != nil {
-		if withURL, ok := errors.AsType[*url.Error](err); ok {
-			return withURL.Err // The URL is a secret.
-		}
-		return err
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		return 0, withURL.Err
+	} else if err != nil {
+		return 0, err
 	}
-	if err := response.Body.Close(); err != nil || response.StatusCode/100 == 2 {
-		return err
-	}
-	return fmt.Errorf("the response has status %d, expected 2xx", response.StatusCode)
+	return response.StatusCode, response.Body.Close()
 }

@@ -11,13 +11,15 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/controller/presence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 // streamInterval is the longest silence on a stream. Clients probe a controller after twice as long.
@@ -43,12 +45,15 @@ func (s workService) WatchJobs(ctx context.Context, request *cellshiftv1.WatchJo
 	for {
 		tenantsChanged, plansChanged := s.store.Tenants.Changed.GetChannel(), s.store.Plans.Changed.GetChannel()
 		response := &cellshiftv1.WatchJobsResponse{Jobs: s.listJobs(mover), TenancyFile: s.store.Tenancy.Get().GetContent()}
+		for _, name := range s.scheduler.ListProbedCells() {
+			response.ProbedCells = append(response.ProbedCells, s.fleet.Cells.GetCellAccess(name))
+		}
 		// Every lease lapses while the authority stores no heartbeat, and the replicas must not stop for that.
 		if selected := s.scheduler.SelectGlobalMover(); selected != nil {
 			isGlobalMover = proto.Equal(selected, mover)
 		}
 		if isGlobalMover {
-			response.GlobalReplication = s.fleet.DescribeGlobalReplication()
+			response.GlobalReplication = s.fleet.Installer.DescribeGlobalReplication()
 		}
 		if s.store.IsAvailable() && (sent == nil || !proto.Equal(response, sent)) {
 			if err := stream.Send(response); err != nil {
@@ -69,7 +74,7 @@ func (s workService) WatchJobs(ctx context.Context, request *cellshiftv1.WatchJo
 
 func (s workService) listJobs(mover *authorityv1.MoverId) []*cellshiftv1.Job {
 	var jobs []*cellshiftv1.Job
-	for _, tenant := range s.fleet.ListTenantsWithJob() {
+	for _, tenant := range s.fleet.Tenants.ListTenantsWithJob() {
 		if proto.Equal(tenant.GetJob().GetMover(), mover) {
 			jobs = append(jobs, s.describeJob(tenant))
 		}
@@ -78,7 +83,7 @@ func (s workService) listJobs(mover *authorityv1.MoverId) []*cellshiftv1.Job {
 		if plan := entry.Value; !plan.GetFinished() && proto.Equal(plan.GetMover(), mover) {
 			jobs = append(jobs, &cellshiftv1.Job{
 				Id: id, Generation: plan.GetGeneration(), Tenant: plan.GetTenant(), Epoch: plan.GetEpoch(),
-				Source: s.fleet.GetCellAccess(plan.GetSource()), Target: s.fleet.GetCellAccess(plan.GetTarget()), Limits: s.store.GetLimits(nil),
+				Source: s.fleet.Cells.GetCellAccess(plan.GetSource()), Target: s.fleet.Cells.GetCellAccess(plan.GetTarget()), Limits: s.store.GetLimits(nil),
 				Action: &cellshiftv1.Job_Planning{Planning: &cellshiftv1.Planning{OnCollision: plan.GetOnCollision()}},
 			})
 		}
@@ -98,7 +103,7 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 	record, move := tenant.GetJob(), tenant.GetMove()
 	job := &cellshiftv1.Job{
 		Id: record.GetId(), Generation: record.GetGeneration(), Tenant: string(tenant.Key), Epoch: record.GetEpoch(),
-		Source: s.fleet.GetCellAccess(record.GetSource()), Target: s.fleet.GetCellAccess(record.GetTarget()), Limits: s.store.GetLimits(move),
+		Source: s.fleet.Cells.GetCellAccess(record.GetSource()), Target: s.fleet.Cells.GetCellAccess(record.GetTarget()), Limits: s.store.GetLimits(move),
 		Paused: move.GetPaused() && record.GetKind() != authorityv1.JobKind_JOB_KIND_RELEASE,
 	}
 	if !authority.IsReplication(record) {
@@ -115,10 +120,13 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 		ReverseAfterCutover: true, CopyAudit: tenant.GetJobCopyAudit(), IsReverse: record.GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE,
 	}
 	if !replication.GetIsReverse() {
-		replication.CutoverAllowed = tenant.IsCutoverAllowed(s.scheduler.IsWindowOpen()) && !s.store.Cells.Get(record.GetTarget()).GetDraining()
+		replication.CutoverAllowed = tenant.IsCutoverAllowed(s.scheduler.IsWindowOpen()) && !s.store.Cells.Get(record.GetTarget()).GetDraining() &&
+			// Back-pressure can be needed to finish the verification, which precedes the hook.
+			(move.GetPhase() < cellshiftv1.Phase_PHASE_READY || !authority.IsHeldByHook(move, s.store.Settings.Get()))
 		replication.VerificationRequest = move.GetVerificationRequest()
-		replication.CancelWritersAfterMs = move.GetOptions().GetCancelWritersAfterMs()
+		setDelayLimits(replication, move)
 		replication.IsRevert = tenant.IsReverting()
+		replication.ChecksRoles = record.GetChecksRoles() && !tenant.IsReverting()
 		replication.SourcePrimaryHosts = s.store.FleetStatus.Get().GetCells()[record.GetSource()].GetPrimaryHosts()
 		replication.TargetPrimaryHosts = s.store.FleetStatus.Get().GetCells()[record.GetTarget()].GetPrimaryHosts()
 		replication.ChecksCapacity = s.store.Cells.Get(s.findCapacityCell(record.GetTarget())).GetCapacityBytes() > 0
@@ -131,10 +139,22 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 	return job
 }
 
+// setDelayLimits describes how long move may delay the tenant's writes.
+func setDelayLimits(replication *cellshiftv1.Replication, move *cellshiftv1.Move) {
+	options := move.GetOptions()
+	replication.CancelWritersAfterMs = options.GetCancelWritersAfterMs()
+	replication.TotalPause = durationpb.New(time.Duration(move.GetTotalPauseMs() * float64(time.Millisecond)))
+	replication.MaxTotalPause = durationpb.New(cmp.Or(time.Duration(options.GetMaxTotalPauseMs())*time.Millisecond, domain.DefaultMaxTotalPause))
+	if !options.GetNoBackPressure() {
+		replication.MaxBackPressure = durationpb.New(cmp.Or(time.Duration(options.GetMaxBackPressureMs())*time.Millisecond, domain.DefaultMaxBackPressure))
+	}
+}
+
 func (s workService) Heartbeat(ctx context.Context, request *cellshiftv1.HeartbeatRequest) (*cellshiftv1.HeartbeatResponse, error) {
 	if request.GetMover() == "" || request.GetIncarnation() == "" {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "a heartbeat needs a mover and an incarnation")
 	}
+	s.presence.RecordCall(presence.Identity{Role: cellshiftv1.ProcessRole_PROCESS_ROLE_MOVER, Name: request.GetMover()}, getCaller(ctx).version, request.GetStopping())
 	err := s.scheduler.RecordHeartbeat(ctx, request)
 	return &cellshiftv1.HeartbeatResponse{Latencies: s.listLatencies(request.GetObservedCells())}, err
 }
@@ -199,7 +219,7 @@ func (s workService) PrepareSequences(ctx context.Context, request *cellshiftv1.
 	}
 	failpoint.Reach("controller/before-prepare-sequences")
 	defer failpoint.Reach("controller/after-prepare-sequences")
-	err = s.fleet.PrepareSequences(ctx, tenant.GetJob().GetSource(), tenant.GetJob().GetTarget())
+	err = s.fleet.Admin.PrepareSequences(ctx, tenant.GetJob().GetSource(), tenant.GetJob().GetTarget())
 	if err != nil && !errors.Is(err, authority.ErrUnavailable) {
 		// FAILED_PRECONDITION would tell the mover that its lease is superseded.
 		return nil, connect.NewError(connect.CodeAborted, errors.New(err.Error()))
@@ -222,6 +242,8 @@ func (s workService) PrepareCutover(ctx context.Context, request *cellshiftv1.Pr
 			refusal = errMigrating
 		case tenant.GetJob().GetTarget() != targetName:
 			refusal = errGuardFailed
+		case authority.IsHeldByHook(tenant.GetMove(), s.store.Settings.Get()):
+			refusal = authority.NewError(authority.ErrTryLater, "the cutover hook has not approved the cutover of tenant %q", tenant.Key)
 		case target.Value.GetDraining():
 			refusal = authority.NewError(authority.ErrTryLater, "cell %s is draining and accepts no tenants", targetName)
 		}
@@ -236,7 +258,7 @@ func (s workService) PrepareCutover(ctx context.Context, request *cellshiftv1.Pr
 func (s workService) DecideCutover(ctx context.Context, request *cellshiftv1.DecideCutoverRequest) (*cellshiftv1.DecideCutoverResponse, error) {
 	decide := func(commit bool, guards ...authority.Guard) (authority.Tenant, error) {
 		return s.updateJob(ctx, "decide", request.GetLease(), func(tenant authority.Tenant) error {
-			return tenant.DecideCutover(request.GetLease(), request.GetAttempt(), commit)
+			return tenant.DecideCutover(request.GetLease(), request.GetAttempt(), commit && !tenant.HasLostCutoverPermission(s.scheduler.IsWindowOpen()))
 		}, guards...)
 	}
 	// A later file can give the tenant rows that the attempt has not copied, and that the purge would delete. An earlier release sends no digest.

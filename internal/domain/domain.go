@@ -23,3 +23,6 @@ type DSN string
 
 // String implements fmt.Stringer without revealing the DSN.
 func (DSN) String() string { return "[redacted DSN]" }
+
+// RoleName is the name of a PostgreSQL role, without quoting.
+type RoleName string

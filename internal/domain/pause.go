@@ -10,3 +10,9 @@ const (
 	// MaxWriteWait is the longest time for which a cutover may delay a write.
 	MaxWriteWait = 5 * time.Second
 )
+
+// The defaults of a move's options.
+const (
+	DefaultMaxTotalPause   = 5 * time.Second
+	DefaultMaxBackPressure = 5 * time.Minute
+)

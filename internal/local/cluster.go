@@ -113,7 +113,8 @@ func (c *Cluster) Stop(ctx context.Context) error {
 	var err error
 	for _, nodes := range [][]*Node{slices.Concat(c.ListNodes(RoleMover), c.ListNodes(RoleRouter)), c.ListNodes(RoleController)} {
 		err = errors.Join(err, runConcurrently(nodes, func(node *Node) error {
-			return c.GetProcess(node.Name).Stop(ctx, syscall.SIGTERM, nodeShutdownTimeout)
+			// After SIGTERM, a router would wait for its clients.
+			return c.GetProcess(node.Name).Stop(ctx, syscall.SIGINT, nodeShutdownTimeout)
 		}))
 	}
 	return errors.Join(err, runConcurrently(c.Cells, func(group *postgres.Group) error { return group.Stop(ctx) }))

@@ -92,7 +92,7 @@ func (c *Cluster) LaunchNode(node *Node) error {
 	}
 	command := exec.Command(executable, c.getArguments(node)...)
 	command.Dir = c.Directory
-	command.Env = append(c.GetClientEnvironment(), node.Environment...)
+	command.Env = slices.Concat(c.GetClientEnvironment(), []string{"XDG_CACHE_HOME=" + c.GetDataDirectory(node.Name)}, node.Environment)
 	return c.GetProcess(node.Name).Start(command, c.Detached)
 }
 

@@ -6,19 +6,19 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/checkpoint"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/indexbuild"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/feature/idrange"
 	"github.com/cellshift/cellshift/internal/mover/cells"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/cleanup"
-	"github.com/cellshift/cellshift/internal/mover/indexbuild"
-	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/errgroup"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 // cleanUp is one try of an abort or a purge. In an abort, neither cell waits for the other.
@@ -48,7 +48,7 @@ func (job *job) cleanUp(ctx context.Context, current *assignment) error {
 	}
 	if !current.GetCleanup().GetDeleteRows() {
 		if err := useBothCells(ctx, current, func(ctx context.Context, owner, oldCopy *pgx.Conn) error {
-			return ledger.RecordCoverage(ctx, owner, oldCopy, job.lease.Tenant)
+			return checkpoint.RecordCoverage(ctx, owner, oldCopy, job.lease.Tenant)
 		}); err != nil {
 			return err
 		}
@@ -79,11 +79,11 @@ func (job *job) checkOwnerHasCopy(ctx context.Context, current *assignment, owne
 	if err := checkOwnerStandbys(ctx, owner, current); err != nil {
 		return false, err
 	}
-	ledgerID, err := ledger.FindLostLedger(ctx, owner, oldCopy, job.lease.Tenant)
-	if err != nil || ledgerID == "" {
+	checkpointID, err := checkpoint.FindLostCheckpoint(ctx, owner, oldCopy, job.lease.Tenant)
+	if err != nil || checkpointID == "" {
 		return false, err
 	}
-	response, err := job.mover.config.Authority.ReportLostLedger(ctx, &cellshiftv1.ReportLostLedgerRequest{Lease: job.jobLease, LedgerId: string(ledgerID)})
+	response, err := job.mover.config.Authority.ReportLostLedger(ctx, &cellshiftv1.ReportLostLedgerRequest{Lease: job.jobLease, LedgerId: string(checkpointID)})
 	if err == nil && response.GetIsAuditRunning() {
 		return true, fmt.Errorf("cell %s has lost commits that the old copy has, so the copy audit starts again", current.GetSource().GetName())
 	}
@@ -120,8 +120,9 @@ func (job *job) endExport(ctx context.Context, dsn domain.DSN, releasesLog bool)
 	if err := cleanup.ClearRecords(ctx, conn, job.lease.Tenant); err != nil {
 		return err
 	}
-	exporting, err := fence.ListStatuses(ctx, conn, fence.StateExporting)
-	if err != nil || len(exporting) > 0 {
+	// An import's reverse job needs the slot from before its cutover. The coordinator drops a slot that no job needs.
+	slotUsers, err := fence.ListStatuses(ctx, conn, fence.StateExporting, fence.StateImporting)
+	if err != nil || len(slotUsers) > 0 {
 		return err
 	}
 	return changelog.DropIdleSlot(ctx, conn)
@@ -181,7 +182,7 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 	deletion.JobID, deletion.CellName, deletion.WasServed = job.jobLease.GetJobId(), target.Name, hasRetainedRows
 	deletion.DSN, deletion.HasLockWaiter = target.DSN, target.HasTableLockWaiter
 	if hasRetainedRows {
-		if err := ledger.KeepMarker(ctx, target.Control, job.lease); err != nil {
+		if err := checkpoint.KeepMarker(ctx, target.Control, job.lease); err != nil {
 			return fmt.Errorf("keep the marker of the old copy: %w", err)
 		}
 	}
@@ -194,9 +195,12 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 			if err := target.WaitForOldReaders(ctx, job.lease.Tenant, job.status.SetWaitingFor); err != nil {
 				return err
 			}
-			if err := fence.ExecuteDDL(ctx, target.Control, idrange.RecordPurgeSQL); err != nil {
-				return fmt.Errorf("record the positions of the sequences: %w", err)
+			if err := idrange.ExcludeIssuedValues(ctx, target.Name, target.DSN, target.Catalog.Schema, func(cause error) {
+				job.status.SetWaitingFor(fmt.Sprintf("transactions on %s to end: %v", target.Name, cause))
+			}); err != nil {
+				return err
 			}
+			job.status.SetWaitingFor("")
 			if err := fence.RecordPurge(ctx, target.Control, job.lease); err != nil {
 				return err
 			}

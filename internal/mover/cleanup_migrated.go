@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/data/verify"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/cleanup"
 	"github.com/cellshift/cellshift/internal/mover/copyaudit"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/mover/verify"
 )
 
 // preserveUnauditedRows precedes the deletion of a copy. It stores the rows that differ from the owner's if a

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/schemadiff"
+	"github.com/cellshift/cellshift/internal/schema/schemadiff"
 )
 
 const (

@@ -12,11 +12,11 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/catalog"
+	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/feature/remap"
 	"github.com/cellshift/cellshift/internal/mover/delay"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/remap"
+	"github.com/cellshift/cellshift/internal/schema/catalog"
 )
 
 // Any error can be transient, for example while a migration has reached only one cell. It fails the job
@@ -80,7 +80,8 @@ func (classifier *errorClassifier) classifyError(err error, progress *cellshiftv
 func isWaitedFor(err error) bool {
 	_, isBlocked := errors.AsType[*transfer.BlockedError](err)
 	_, isControllerError := errors.AsType[*connect.Error](err)
-	return isBlocked || isControllerError || pg.IsOutage(err) || transfer.IsReferrerError(err) ||
+	_, isProbe := errors.AsType[*memoryProbe](err)
+	return isBlocked || isProbe || isControllerError || pg.IsOutage(err) || transfer.IsReferrerError(err) ||
 		errors.Is(err, catalog.ErrChanged) || errors.Is(err, errReassigned) || errors.Is(err, context.Canceled)
 }
 

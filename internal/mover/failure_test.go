@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 )
 
 func TestErrorFailsTheJobOnlyIfItRecursWithoutProgress(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/global"
+	"github.com/cellshift/cellshift/internal/feature/global"
 )
 
 // globalLinks has the cancel function of each running replication of the global tables.

@@ -3,6 +3,7 @@ package mover
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -12,19 +13,23 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/backoff"
-	"github.com/cellshift/cellshift/internal/catalog"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/mover/progress"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/schema/catalog"
+	"github.com/cellshift/cellshift/internal/util/backoff"
+	"github.com/cellshift/cellshift/internal/util/crashlog"
+	"github.com/cellshift/cellshift/internal/util/errgroup"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const (
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = time.Second
+	// maxCrashCount tries that end in a panic, a fatal error of the runtime or a lack of memory fail their job.
+	maxCrashCount = 3
 )
 
 // errReassigned restarts a job's work under its new description.
@@ -38,6 +43,8 @@ type job struct {
 	jobLease *cellshiftv1.JobLease
 	logger   *slog.Logger
 	cancel   context.CancelFunc
+	// createdAt orders the jobs for LimitMemory.
+	createdAt time.Time
 	// ended is closed when every goroutine of the job has returned.
 	ended chan struct{}
 	// updated is signalled when the assignment changes.
@@ -49,7 +56,7 @@ type job struct {
 	isQueued atomic.Bool
 
 	mutex sync.Mutex
-	// interrupt cancels the current try, and applyLimits updates its throttle.
+	// interrupt cancels the current try, and is nil between tries. applyLimits updates the try's throttle.
 	interrupt   context.CancelCauseFunc
 	applyLimits func(*cellshiftv1.Limits)
 	// slots is the capacity that the current try holds.
@@ -58,7 +65,7 @@ type job struct {
 
 func newJob(mover *Mover, first *assignment, cancel context.CancelFunc) *job {
 	job := &job{
-		mover: mover, cancel: cancel, ended: make(chan struct{}), updated: make(chan struct{}, 1),
+		mover: mover, cancel: cancel, createdAt: time.Now(), ended: make(chan struct{}), updated: make(chan struct{}, 1),
 		lease:    fence.Lease{Tenant: domain.TenantKey(first.GetTenant()), Epoch: domain.Epoch(first.GetEpoch()), Generation: domain.Generation(first.GetGeneration())},
 		jobLease: &cellshiftv1.JobLease{JobId: first.GetId(), Generation: first.GetGeneration()},
 		logger:   slog.With("tenant", first.GetTenant(), "job", first.GetId(), "generation", first.GetGeneration()),
@@ -119,6 +126,7 @@ func (job *job) waitForPredecessors(predecessors []*job) {
 }
 
 func (job *job) run(ctx context.Context) {
+	crashlog.SetLabel(job.getCrashLabel())
 	finish := &cellshiftv1.FinishJobRequest{Lease: job.jobLease}
 	var err error
 	switch first := job.assignment.Load(); first.GetAction().(type) {
@@ -130,7 +138,10 @@ func (job *job) run(ctx context.Context) {
 	case *cellshiftv1.Job_Cleanup:
 		err = job.retryWork(ctx, job.cleanUp)
 	case *cellshiftv1.Job_Planning:
-		finish.Plan, err = job.planMove(ctx, first)
+		err = errgroup.RunRecovering(func() (err error) {
+			finish.Plan, err = job.planMove(ctx, first)
+			return err
+		})
 	default:
 		err = errors.New("the job has an action that this mover does not know; upgrade the mover")
 	}
@@ -145,16 +156,25 @@ func (job *job) run(ctx context.Context) {
 	failpoint.Reach("job/before-finish")
 	for ctx.Err() == nil {
 		_, err := job.mover.config.Authority.FinishJob(ctx, finish)
-		if err == nil || connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		if err == nil || ctx.Err() != nil || connect.CodeOf(err) == connect.CodeFailedPrecondition {
 			return
 		}
+		job.logger.Warn("the job's result was not recorded; sending it again", "error", err)
 		_ = pg.Sleep(ctx, maxRetryDelay) // The loop's condition handles cancellation.
 	}
 }
 
+// getCrashLabel differs for the cleanup that follows a failed job, and keeps its ID.
+func (job *job) getCrashLabel() string {
+	return fmt.Sprintf("%s %T", job.jobLease.GetJobId(), job.assignment.Load().GetAction())
+}
+
 // retryWork runs work until it succeeds or fails permanently. The status shows the error of each retry.
 func (job *job) retryWork(ctx context.Context, work func(context.Context, *assignment) error) error {
-	retryIndex := 0
+	retryIndex, crashCount := 0, job.mover.config.CrashCounts[job.getCrashLabel()]
+	if crashCount >= maxCrashCount {
+		return fmt.Errorf("the job has ended %s with a fatal error of the Go runtime (in %d tries); its log has the stack", job.mover.config.Name, crashCount)
+	}
 	for {
 		tryContext, interrupt := context.WithCancelCause(ctx)
 		job.mutex.Lock()
@@ -162,16 +182,27 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 		current := job.assignment.Load()
 		job.mutex.Unlock()
 		start := time.Now()
-		err := work(tryContext, current)
-		isReassigned := errors.Is(context.Cause(tryContext), errReassigned)
+		err := errgroup.RunRecovering(func() error { return work(tryContext, current) })
 		interrupt(nil)
+		job.mutex.Lock()
+		job.interrupt = nil
+		job.mutex.Unlock()
 		job.status.EndTry()
+		isReassigned := errors.Is(context.Cause(tryContext), errReassigned)
+		if probe, isProbed := errors.AsType[*memoryProbe](context.Cause(tryContext)); isProbed && err != nil {
+			err = probe.waitForVerdict()
+		}
+		if errors.Is(err, errgroup.ErrPanic) || errors.Is(err, errOutOfMemory) {
+			crashCount++
+		}
 		switch {
+		case crashCount == maxCrashCount:
+			return fmt.Errorf("%w (in %d tries); see the log of %s", err, crashCount, job.mover.config.Name)
 		case err == nil || errors.Is(err, transfer.ErrUnmovable) || ctx.Err() != nil:
 			return err
 		case isReassigned:
 			continue
-		case time.Since(start) > 10*maxRetryDelay:
+		case time.Since(start) > 10*maxRetryDelay, errors.Is(err, catalog.ErrChanged): // Each such restart needs further DDL.
 			retryIndex = 0
 		}
 		delay := backoff.GetDelay(minRetryDelay, maxRetryDelay, retryIndex)

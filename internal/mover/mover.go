@@ -16,8 +16,10 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+	"github.com/cellshift/cellshift/internal/data/spill"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/crashlog"
 )
 
 const (
@@ -30,12 +32,16 @@ const (
 type Config struct {
 	Name      string
 	Authority cellshiftv1connect.WorkServiceClient
+	// CrashCounts has the fatal errors of this mover's earlier processes.
+	CrashCounts crashlog.Counts
 	// ChunkBytes is the size of the key ranges in which tables are copied.
 	ChunkBytes int64
 	// DefersIndexes builds the secondary indexes of an empty target after the copy.
 	DefersIndexes bool
 	// CopiesFromStandbys reads chunks from a standby in the source's DSN while one is current.
 	CopiesFromStandbys bool
+	// Spills has the space for tiled loads.
+	Spills spill.Stores
 }
 
 // Mover runs the jobs that the controllers assign to it.
@@ -61,6 +67,7 @@ type jobKey struct {
 
 // New returns a mover that has not contacted the controllers yet.
 func New(config Config) *Mover {
+	config.Authority = limitedClient{config.Authority}
 	return &Mover{config: config, incarnation: rand.Text(), cells: cells.NewRegistry(), jobs: map[jobKey]*job{}, globalLinks: globalLinks{}}
 }
 
@@ -99,9 +106,17 @@ func (mover *Mover) reconcileJobs(ctx context.Context, assigned *cellshiftv1.Wat
 	mover.mutex.Lock()
 	defer mover.mutex.Unlock()
 	assignments := map[jobKey]*assignment{}
+	var usedCells []*cellshiftv1.CellAccess
 	for _, specification := range assigned.GetJobs() {
+		if !specification.GetPaused() && specification.GetPlanning() == nil {
+			usedCells = append(usedCells, specification.GetSource(), specification.GetTarget())
+		}
 		assignments[jobKey{specification.GetId(), specification.GetGeneration()}] = &assignment{Job: specification, tenancyFile: assigned.GetTenancyFile()}
 	}
+	if replication := assigned.GetGlobalReplication(); len(replication.GetReplicas()) > 0 {
+		usedCells = append(append(usedCells, replication.GetHome()), replication.GetReplicas()...)
+	}
+	mover.cells.Connectivity.WatchCells(ctx, usedCells, assigned.GetProbedCells(), running)
 	for key, current := range mover.jobs {
 		if assignments[key] == nil {
 			current.cancel()
@@ -161,7 +176,7 @@ func (mover *Mover) sendHeartbeat(ctx context.Context, isStopping bool) error {
 	defer cancel()
 	mover.heartbeatMutex.Lock()
 	defer mover.heartbeatMutex.Unlock()
-	request := &cellshiftv1.HeartbeatRequest{Mover: mover.config.Name, Incarnation: mover.incarnation, Stopping: isStopping}
+	request := &cellshiftv1.HeartbeatRequest{Mover: mover.config.Name, Incarnation: mover.incarnation, Stopping: isStopping, Connectivity: mover.cells.Connectivity.GetReport()}
 	mover.mutex.Lock()
 	for _, job := range mover.jobs {
 		request.Progress = append(request.Progress, job.getProgress())

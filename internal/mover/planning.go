@@ -5,7 +5,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/mover/cells"
-	"github.com/cellshift/cellshift/internal/mover/preflight"
+	"github.com/cellshift/cellshift/internal/preflight"
 )
 
 // planMove runs every preflight check, and changes nothing.
@@ -22,6 +22,6 @@ func (job *job) planMove(ctx context.Context, current *assignment) (*cellshiftv1
 	defer source.Close()
 	defer target.Close()
 	request := cells.NewPreflightRequest(job.lease.Tenant, source, target, current.GetPlanning().GetOnCollision())
-	request.Thorough = true
+	request.Thorough, request.MaxSpillBytes = true, job.mover.config.Spills.Rows.GetCapacityBytes()
 	return preflight.Run(ctx, request)
 }

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/mover/delay"
 	"github.com/cellshift/cellshift/internal/mover/replicate"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
 )
 
 // replicateTenant returns nil after a cutover. It keeps the source's log flowing into the spool
@@ -55,6 +55,7 @@ func (job *job) replicateTenant(ctx context.Context) error {
 		if current.GetPaused() {
 			return job.waitWhilePaused(ctx)
 		}
+		job.injectDefects(ctx)
 		if err := job.connectAndRun(ctx, replication, current, reader); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
@@ -67,7 +68,7 @@ func (job *job) newReplication() *replicate.Replication {
 	getSpecification := func() *cellshiftv1.Replication { return job.assignment.Load().GetReplication() }
 	return replicate.New(replicate.Job{
 		Lease: job.lease, JobLease: job.jobLease, Authority: config.Authority, Logger: job.logger, Status: &job.status,
-		ChunkBytes: config.ChunkBytes, DefersIndexes: config.DefersIndexes, CopiesFromStandbys: config.CopiesFromStandbys, Updated: job.updated,
+		ChunkBytes: config.ChunkBytes, Spills: config.Spills, DefersIndexes: config.DefersIndexes, CopiesFromStandbys: config.CopiesFromStandbys, Updated: job.updated,
 		Delays:           &delay.Limiter{GetSpecification: getSpecification, GetProgress: job.getProgress, Logger: job.logger},
 		GetSpecification: getSpecification, GetProgress: job.getProgress, GetJobCount: job.mover.getJobCount,
 		SendHeartbeat: func(ctx context.Context) error { return job.mover.sendHeartbeat(ctx, false) },

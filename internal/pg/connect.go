@@ -52,6 +52,7 @@ var sessionSettings = map[string]string{
 	"idle_session_timeout":                "0",
 	"default_transaction_isolation":       "read committed",
 	"synchronous_commit":                  "on",
+	"client_min_messages":                 "warning",
 }
 
 // GetKeepaliveSettings returns the settings with which the server ends an idle session
@@ -89,6 +90,7 @@ func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
 		}
 		return disableTransactionTimeout(ctx, conn)
 	}
+	config.OnNotice = closeAfterCancelledStandbyWait
 	selectPrimary(&config.Config)
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = connectTimeout

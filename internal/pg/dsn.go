@@ -75,6 +75,20 @@ func ParseParameters(dsn domain.DSN) url.Values {
 	return parameters
 }
 
+// GetRequiredTLS returns the sslmode and sslrootcert of dsn, or empty strings if it allows a connection without TLS.
+func GetRequiredTLS(dsn domain.DSN) (mode, rootCertificate string) {
+	parameters := ParseParameters(dsn)
+	getLast := func(name string) string { return append([]string{""}, parameters[name]...)[len(parameters[name])] }
+	switch mode, rootCertificate = getLast("sslmode"), getLast("sslrootcert"); {
+	case rootCertificate == "system":
+		return "verify-full", rootCertificate
+	case mode == "require" || mode == "verify-ca" || mode == "verify-full":
+		return mode, rootCertificate
+	default:
+		return "", ""
+	}
+}
+
 // CheckDSN validates a DSN that a user has entered. Each host must come from dsn or from its service,
 // because the default, PGHOST or the local Unix socket, can belong to another server.
 func CheckDSN(dsn domain.DSN) error {

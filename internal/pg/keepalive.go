@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/util/errgroup"
 )
 
 // KeepaliveInterval is below the idle timeout of a server or a proxy.
@@ -24,7 +26,7 @@ func Ping(ctx context.Context, conns ...*pgx.Conn) error {
 // RunWithKeepalive keeps conns from an idle timeout while work, which must not use them, runs.
 func RunWithKeepalive(ctx context.Context, work func() error, conns ...*pgx.Conn) error {
 	result := make(chan error, 1)
-	go func() { result <- work() }()
+	go func() { result <- errgroup.RunRecovering(work) }()
 	for {
 		select {
 		case err := <-result:

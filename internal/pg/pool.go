@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +22,12 @@ import (
 
 // Identity is a primary's system identifier and timeline. It changes with each failover.
 type Identity string
+
+// GetSystemIdentifier returns the part of identity that a primary shares with its standbys and base backups.
+func (identity Identity) GetSystemIdentifier() string {
+	systemIdentifier, _, _ := strings.Cut(string(identity), "/")
+	return systemIdentifier
+}
 
 // IdentitySQL is the expression that yields the server's Identity.
 const IdentitySQL = `((pg_control_system()).system_identifier || '/' || left(pg_walfile_name(pg_current_wal_lsn()), 8))`
@@ -51,6 +59,8 @@ type Pool struct {
 	// minimumSize and admitConnection are the arguments of LimitGrowth.
 	minimumSize     int32
 	admitConnection func(context.Context) bool
+	// snapshotPingInterval is far below the sessions' idle_in_transaction_session_timeout.
+	snapshotPingInterval time.Duration
 }
 
 // NewPool returns a pool of up to size connections. setUp, if not nil, runs on each new one.
@@ -80,7 +90,7 @@ func NewPool(dsn domain.DSN, identity Identity, size int32, setUp func(context.C
 		return connection.IdleDuration > time.Second && ctx.Value(withoutPingKey{}) == nil
 	}
 	var encoding atomic.Pointer[Encoding]
-	created := &Pool{}
+	created := &Pool{snapshotPingInterval: 30 * time.Second}
 	config.BeforeConnect = func(ctx context.Context, connConfig *pgx.ConnConfig) error {
 		// The total includes this connection.
 		if created.admitConnection != nil && created.pool.Stat().TotalConns() > created.minimumSize && !created.admitConnection(ctx) {
@@ -194,6 +204,9 @@ type Snapshot struct {
 	// Visibility is the text of pg_current_snapshot().
 	Visibility string
 	conn       *pgxpool.Conn
+	// connMutex is locked exclusively by a ping, and shared by the owner's calls.
+	connMutex sync.RWMutex
+	closed    chan struct{}
 }
 
 // ExportSnapshot opens a snapshot, in one round trip. The caller must close it.
@@ -213,34 +226,61 @@ func (pool *Pool) ExportSnapshotAfter(ctx context.Context, script string) (*Snap
 		return nil, fmt.Errorf("export snapshot: %w", err)
 	}
 	row := results[len(results)-2].Rows[0]
-	return &Snapshot{ID: SnapshotID(row[0]), Visibility: string(row[1]), conn: conn}, nil
+	snapshot := &Snapshot{ID: SnapshotID(row[0]), Visibility: string(row[1]), conn: conn, closed: make(chan struct{})}
+	go snapshot.keepUntilClosed(pool.snapshotPingInterval)
+	return snapshot, nil
 }
 
-// GetConn returns the connection that holds the snapshot. Only Use may read an application's table.
-func (snapshot *Snapshot) GetConn() *pgx.Conn { return snapshot.conn.Conn() }
+// UseKeepingLocks is Use without its further round trip. work must not read an application's table.
+func (snapshot *Snapshot) UseKeepingLocks(work func(*pgx.Conn) error) error {
+	snapshot.connMutex.RLock()
+	defer snapshot.connMutex.RUnlock()
+	return work(snapshot.conn.Conn())
+}
 
 // Use runs work under the snapshot, and releases its locks. Otherwise DDL would wait for the snapshot, and the
 // snapshot for the sessions that import it and queue behind that DDL. The server cannot detect such a deadlock.
 func (snapshot *Snapshot) Use(ctx context.Context, work func(*pgx.Conn) error) error {
-	err := work(snapshot.conn.Conn())
-	_, rollbackErr := snapshot.conn.Exec(ctx, releaseLocksSQL)
-	return cmp.Or(err, rollbackErr)
+	return snapshot.UseKeepingLocks(func(conn *pgx.Conn) error {
+		err := work(conn)
+		_, rollbackErr := conn.Exec(ctx, releaseLocksSQL)
+		return cmp.Or(err, rollbackErr)
+	})
 }
 
 // SendBatch is Use for a batch, without a further round trip.
 func (snapshot *Snapshot) SendBatch(ctx context.Context, queries *pgx.Batch) error {
 	queries.Queue(releaseLocksSQL) // An error releases the locks too.
-	return snapshot.conn.SendBatch(ctx, queries).Close()
+	return snapshot.UseKeepingLocks(func(conn *pgx.Conn) error { return conn.SendBatch(ctx, queries).Close() })
 }
 
 const releaseLocksSQL = "ROLLBACK TO SAVEPOINT unlocked"
 
 // Close ends the transaction, without making the caller wait for the server.
-func (snapshot *Snapshot) Close() {
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-		defer cancel()
-		_, _ = snapshot.conn.Exec(ctx, "ROLLBACK") // On failure, Release discards the connection.
-		snapshot.conn.Release()
-	}()
+func (snapshot *Snapshot) Close() { close(snapshot.closed) }
+
+// keepUntilClosed pings the session, so that its idle timeout ends the snapshot of a paused process, but not that of a slow round.
+func (snapshot *Snapshot) keepUntilClosed(pingInterval time.Duration) {
+	for {
+		select {
+		case <-snapshot.closed:
+			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+			defer cancel()
+			_, _ = snapshot.conn.Exec(ctx, "ROLLBACK") // On failure, Release discards the connection.
+			snapshot.conn.Release()
+			return
+		case <-time.After(pingInterval):
+			snapshot.pingIfIdle()
+		}
+	}
+}
+
+func (snapshot *Snapshot) pingIfIdle() {
+	if !snapshot.connMutex.TryLock() {
+		return
+	}
+	defer snapshot.connMutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), watchTimeout)
+	defer cancel()
+	_ = snapshot.conn.Ping(ctx) // The snapshot's next use reports a lost session.
 }

@@ -41,37 +41,21 @@ func FindLaggingStandby(ctx context.Context, dsn domain.DSN, position string) (s
 	})
 }
 
-// FindUninformedHost returns the address of a host of dsn that may run as a standby and does not confirm that it has received
-// position, or "". A host that refuses or closes the connection, or whose server is starting or stopping, does not run.
+// FindHostWithoutCommits returns the address of a host of dsn that may run as a standby and does not confirm that it has received all that primary has flushed, or "".
+// A host that refuses or closes the connection, or whose server is starting or stopping, does not run, and counts only with includesStopped.
 // One of primaryHosts, which were a primary when they last answered, is no standby unless it says so.
-// It also returns sessions on the standbys that have confirmed, which the caller must close.
-func FindUninformedHost(ctx context.Context, dsn domain.DSN, position string, primaryHosts []string) (string, StandbySessions, error) {
-	return findHostBefore(ctx, dsn, position, primaryHosts, false)
-}
-
-// FindHostWithoutCommits is FindUninformedHost for everything that primary has flushed. With includesStopped, a host that does not run counts too.
 func FindHostWithoutCommits(ctx context.Context, primary Querier, dsn domain.DSN, primaryHosts []string, includesStopped bool) (string, error) {
-	position, err := ReadFlushPosition(ctx, primary)
-	if err != nil {
-		return "", err
-	}
-	address, informed, err := findHostBefore(ctx, dsn, position, primaryHosts, includesStopped)
-	informed.Close()
-	return address, err
-}
-
-// ReadFlushPosition returns the end of the WAL that primary has flushed.
-func ReadFlushPosition(ctx context.Context, primary Querier) (position string, err error) {
+	var position string
 	if err := primary.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&position); err != nil {
 		return "", fmt.Errorf("read the primary's WAL position: %w", err)
 	}
-	return position, nil
+	return FindHostWithoutPosition(ctx, dsn, position, primaryHosts, includesStopped)
 }
 
-func findHostBefore(ctx context.Context, dsn domain.DSN, position string, primaryHosts []string, includesStopped bool) (string, StandbySessions, error) {
-	informed := StandbySessions{}
-	address, err := findHostConfig(dsn, func(address string, host *pgx.ConnConfig) bool {
-		if informed[address] != nil || slices.Contains(primaryHosts, address) && !checkHost(ctx, host, isStandby) {
+// FindHostWithoutPosition is FindHostWithoutCommits for a WAL position that the caller has read on the primary.
+func FindHostWithoutPosition(ctx context.Context, dsn domain.DSN, position string, primaryHosts []string, includesStopped bool) (string, error) {
+	return findHostConfig(dsn, func(address string, host *pgx.ConnConfig) bool {
+		if slices.Contains(primaryHosts, address) && !checkHost(ctx, host, isStandby) {
 			return false
 		}
 		conn, err := connectToAnyServer(ctx, host)
@@ -79,28 +63,22 @@ func findHostBefore(ctx context.Context, dsn domain.DSN, position string, primar
 			return includesStopped || !HasCode(err, pgerrcode.CannotConnectNow) &&
 				!slices.ContainsFunc([]error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.ENOENT, io.EOF, io.ErrUnexpectedEOF}, func(cause error) bool { return errors.Is(err, cause) })
 		}
+		defer Close(conn)
 		ctx, cancel := context.WithTimeout(ctx, standbyTimeout)
 		defer cancel()
-		err = waitForReceipt(ctx, conn, position, receiptPollInterval)
-		if err == nil && isStandby(ctx, conn) {
-			informed[address] = conn
-		} else {
-			Close(conn)
-		}
-		return err != nil
+		return waitForReceipt(ctx, conn, position) != nil
 	})
-	return address, informed, err
 }
 
 // waitForReceipt returns when conn's server has received position, or is a primary.
-func waitForReceipt(ctx context.Context, conn *pgx.Conn, position string, pollInterval time.Duration) error {
+func waitForReceipt(ctx context.Context, conn *pgx.Conn, position string) error {
 	for isInformed := false; ; {
 		err := conn.QueryRow(ctx, `SELECT NOT pg_is_in_recovery() OR greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) >= $1::pg_lsn`,
 			pgx.QueryExecModeExec, position).Scan(&isInformed)
 		if err != nil || isInformed {
 			return err
 		}
-		if err := Sleep(ctx, pollInterval); err != nil {
+		if err := Sleep(ctx, receiptPollInterval); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,9 @@ import (
 	"fmt"
 )
 
+// RouterApplicationName is the application_name of a router's backend, unless its client has one.
+const RouterApplicationName = "cellshift-router"
+
 // ProcessID identifies a backend on its server.
 type ProcessID = uint32
 

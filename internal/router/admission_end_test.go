@@ -9,13 +9,13 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// revokeAdmissions has the effect of a move that another tenant begins.
-func (f *fixture) revokeAdmissions() {
+// revokeCachedOwnerships has the effect of a move that another tenant begins.
+func (f *fixture) revokeCachedOwnerships() {
 	f.executeSQL(f.admins[0], "SELECT cellshift.revoke_admissions('{1}')")
 }
 
@@ -25,7 +25,7 @@ func TestEndOfAnAdmissionKeepsTheStateOfASession(t *testing.T) {
 	conn := f.connectClient("app@1")
 	f.useBoundGuard(conn)
 	f.executeSQL(conn, "SELECT take_lock()")
-	f.revokeAdmissions()
+	f.revokeCachedOwnerships()
 	f.executeSQL(conn, counterSQL)
 	require.Equal(t, "t", f.queryText(conn, "SELECT pg_advisory_unlock(7)"))
 }
@@ -35,7 +35,7 @@ func TestEndOfAnAdmissionFailsNoPipeline(t *testing.T) {
 	pgtest.Exec(t, f.cells[0].AppDSN, "CREATE PROCEDURE increment() LANGUAGE sql AS $$"+incrementSQL+"$$")
 	conn := f.connectClient("app@1")
 	f.useBoundGuard(conn)
-	f.revokeAdmissions()
+	f.revokeCachedOwnerships()
 	var batch pgconn.Batch
 	for _, sql := range []string{incrementSQL, "CALL increment()"} {
 		batch.ExecParams(sql, nil, nil, nil, nil)
@@ -77,13 +77,13 @@ func TestAdmissionServesEveryBackendUntilItIsRevoked(t *testing.T) {
 	require.NoError(t, fence.Register(f.ctx, f.admins[0], []fence.Status{{Tenant: "4", State: fence.StateForeign, Epoch: 1, Owner: cellNames[1]}}))
 	require.Equal(t, "00", countFullChecks(first, "2")+countFullChecks(second, "1"))
 
-	const guardCountSQL = "SELECT count(*) FROM pg_prepared_statements WHERE statement LIKE '%is\\_admission\\_current(0%'"
-	guardCount := f.queryText(first, guardCountSQL)
 	for range 3 {
-		f.revokeAdmissions()
+		f.revokeCachedOwnerships()
 		require.Equal(t, "1100", countFullChecks(first, "1")+countFullChecks(first, "2")+countFullChecks(first, "1")+countFullChecks(second, "2"))
 	}
-	require.Equal(t, guardCount, f.queryText(first, guardCountSQL))
+	// The backend holds each form of the guard for one generation.
+	require.Equal(t, "t", f.queryText(first, `SELECT count(*) = count(DISTINCT regexp_replace(statement, 'is_admission_current\(0, \d+', '', 'g')) AND count(*) > 1
+		FROM pg_prepared_statements WHERE statement LIKE '%is\_admission\_current(0%'`))
 }
 
 func TestSnapshotThatPrecedesAMoveGetsNoLaterAdmission(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router"
@@ -81,6 +81,9 @@ func TestAdmissionEndsWithTheOwnership(t *testing.T) {
 			f := newFixture(t, withPoolSize(16, 16))
 			if strings.HasPrefix(name, "move ") {
 				f.beginMove()
+			} else if name != "move" {
+				// A move's preflight keeps every guard. TestForcedSealEndsTransactionsThatOmitGuards has the other case.
+				f.authority.publishRoute(&cellshiftv1.Route{Tenant: "1", Cell: "cell-1", Epoch: 1, NextCell: "cell-2"})
 			}
 			if name == "move after its announcement" {
 				require.NoError(t, fence.AnnounceCutover(f.ctx, f.admins[0], "1"))

@@ -13,7 +13,7 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // attacher decides when a transaction starts and on which server, and attaches a backend there.
@@ -24,27 +24,35 @@ type attacher struct {
 	cell domain.CellName
 	// warmUp is nil unless the tenant was moving when the last backend was attached.
 	warmUp *warmUp
-	// hasForeignSetting means that a transaction has failed in admitSettingReads, so the next needs a new server process.
+	// hasForeignSetting means that a transaction has failed in checkSettingReads, so the next needs a new server process.
 	hasForeignSetting bool
+	// isDescribingTenantCall is true during the attachment for a Parse or Describe of a statement whose Bind can name a tenant.
+	// Any cell can answer that, so hasSubstituteCell means that one stands in for the session's unavailable cell, and must run nothing without a tenant.
+	isDescribingTenantCall, hasSubstituteCell bool
 }
 
 // attachBackend gives the session a backend, if it has none, and queues the transaction's
 // prelude on it. info is the statement that needs it, or nil.
 func (a *attacher) attachBackend(info *sqlscan.Statement) error {
+	if a.hasSubstituteCell && a.transaction.tenant == nil && !a.isDescribingTenantCall {
+		if err := a.state.leaveBackend(); err != nil {
+			return err
+		}
+	}
 	if a.backend != nil {
 		return nil
 	}
-	if t := &a.transaction; t.isFailed && t.replayFailure != nil && info != nil && info.Kind == sqlscan.KindSetup {
+	if t := &a.transaction; t.isFailed() && t.replayFailure != nil && info != nil && info.Kind == sqlscan.KindSetup {
 		// A framework reports the error of its ROLLBACK TO instead of the one that its application would retry.
 		return a.failStatement(t.replayFailure)
 	}
-	if a.transaction.isFailed && (len(a.transaction.prelude) == 0 || a.transaction.isBeginFailed) {
+	if a.transaction.isFailed() && (len(a.transaction.prelude) == 0 || a.transaction.blockState == blockUnbegun) {
 		return a.requireUsableTransaction()
 	}
 	if err := a.waitForBackend(info); err != nil {
 		return err
 	}
-	a.round.attachTime = time.Now()
+	a.requestAttempt.attachTime = time.Now()
 	if a.route != nil {
 		// The opening of the backend can have found a later route.
 		a.minimumEpoch = a.transaction.tenant.GetRoute().GetMinimumEpoch(a.group.Address.Name)
@@ -57,19 +65,23 @@ func (a *attacher) attachBackend(info *sqlscan.Statement) error {
 	if err := a.confirmNewOwner(info); err != nil {
 		return err
 	}
-	a.transaction.adoptAdmission(a.backend)
+	a.transaction.useCachedOwnership(a.backend)
 	a.updateWarmUp()
-	for index, statement := range a.transaction.prelude {
-		source := originRouter
-		if index == 0 && a.transaction.isExplicit {
-			source = originBegin
-		}
-		a.sendInternal(statement, noArguments, source)
-	}
-	if a.transaction.isFailed {
+	a.sendPrelude()
+	if a.transaction.isFailed() {
 		return a.reproduceFailure()
 	}
 	return a.waitForStandby()
+}
+
+func (e *exchange) sendPrelude() {
+	for index, statement := range e.transaction.prelude {
+		source := originRouter
+		if index == 0 && e.transaction.isExplicit() {
+			source = originBegin
+		}
+		e.sendInternal(statement, noArguments, source)
+	}
 }
 
 func (a *attacher) waitForBackend(info *sqlscan.Statement) error {
@@ -89,7 +101,7 @@ func (a *attacher) waitForBackend(info *sqlscan.Statement) error {
 
 // isProbableWrite is false for a login, a READ ONLY transaction, and an autocommit query that neither shows a write nor is a plain call of a function.
 func (a *attacher) isProbableWrite(info *sqlscan.Statement) bool {
-	if t := &a.transaction; t.isExplicit || info == nil {
+	if t := &a.transaction; t.isExplicit() || info == nil {
 		return !t.isReadOnly && len(a.request.frames) > 0
 	}
 	isCall := info.Flags.Has(sqlscan.FlagMayReadRelation) && !info.Flags.Has(sqlscan.FlagConditional)
@@ -107,33 +119,33 @@ func (e *exchange) closeAtDeadline(backend *pool.Backend, isEnabled bool) (stop 
 
 // confirmNewOwner sends the guard alone to a cell that a waiting request has followed its tenant to, within the request's
 // remaining wait. Had the statement been sent too, a cell that hangs before its activation would leave the outcome unknown.
-// Without the controllers it also precedes a transaction block that can reach LOCK before its guard, whose refusal could then not be followed.
+// Without the controllers it also precedes a transaction block that can reach LOCK, LISTEN or NOTIFY before its guard, whose refusal could then not be followed.
 func (a *attacher) confirmNewOwner(info *sqlscan.Statement) error {
 	t := &a.transaction
 	hasFollowedTenant := a.wait.isCutover && a.group.Address.Name != a.wait.firstCell
-	mayLockStaleCell := t.isExplicit && info != nil && (info.Kind == sqlscan.KindLock || info.Kind == sqlscan.KindSetup) && !a.router.routes.IsCurrent()
-	if !hasFollowedTenant && !mayLockStaleCell || a.route == nil || a.standby != nil || !a.round.isReplayable || t.isStarted {
+	mayLockStaleCell := info != nil && (info.Kind == sqlscan.KindLock || t.isExplicit() && (info.Kind == sqlscan.KindSetup || info.Flags.Has(sqlscan.FlagNotifies|sqlscan.FlagMayPin))) && !a.router.routes.IsCurrent()
+	if !hasFollowedTenant && !mayLockStaleCell || a.route == nil || a.standby != nil || !a.requestAttempt.isReplayable() || t.isStarted() {
 		return nil
 	}
-	isExplicit := t.isExplicit
+	block := t.blockState
 	stopTimeout := a.closeAtDeadline(a.backend, true)
 	readGuard{a.exchange}.sendGuard(guardForm{}, true)
 	a.sendSync()
 	err := a.receiveResponses()
 	// The server's status is that of the guard's transaction, which precedes the client's BEGIN.
-	t.isExplicit = isExplicit
+	t.blockState = block
 	if !stopTimeout() && ignoreInterruption(err) == nil {
 		a.discardBackend()
 		return &backendError{cause: os.ErrDeadlineExceeded}
 	}
-	if errors.Is(err, errInterrupted) && !a.round.retry.isScheduled() {
+	if errors.Is(err, errInterrupted) && !a.requestAttempt.retry.isScheduled() {
 		// The client has got the guard's error. The backend lacks the prelude, so it would commit the transaction's later statements.
-		t.isFailed = isExplicit
+		t.failBlock()
 		a.state.abandonBackend()
 	}
 	if err == nil {
 		// That guard's transaction has ended, and the statement needs its own.
-		a.round.isGuarded, a.round.hasSentGuard, a.round.hasPassedGuard, t.guard.hasSettings = false, false, false, false
+		a.requestAttempt.isGuarded, a.requestAttempt.guardProgress, t.guard.hasSettings = false, guardUnsent, false
 	}
 	return err
 }
@@ -191,7 +203,7 @@ func (a *attacher) tryAttach(info *sqlscan.Statement) error {
 		return a.retryUnavailable(group, standby, route, err)
 	}
 	if backend.NeedsHandOver() {
-		a.state.lastTenant = pinningTenant{}
+		a.state.lastTenant, a.state.lockingTenants = pinningTenant{}, a.state.lockingTenants[:0]
 	}
 	if backend, err = a.reopenIfChanged(backend); errors.Is(err, pool.ErrHandOverRefused) {
 		a.wait.recordRefusedBackend()
@@ -221,6 +233,9 @@ func (a *attacher) tryAttach(info *sqlscan.Statement) error {
 
 // prepareBackend does the occasional work on an idle backend that needs a round trip of its own.
 func (a *attacher) prepareBackend(backend *pool.Backend) error {
+	if err := backend.SampleDelay(); err != nil {
+		return err
+	}
 	if err := backend.PrepareSequenceState(a.state.isSequenceReader()); err != nil {
 		return err
 	}
@@ -244,7 +259,8 @@ func (a *attacher) attachOwnBackend(server *pool.Server, route *routes.Route) er
 		return newPinnedCutoverError()
 	case a.isPinned:
 		// A retry would have to give the backend up.
-		a.route, a.round.isReplayable = route, false
+		a.route = route
+		a.requestAttempt.forbidReplay()
 	case a.backend.CanServe(server) && !a.backend.IsStandby && !a.wait.needsNewBackend:
 		a.route = route
 	default:
@@ -272,7 +288,8 @@ func (a *attacher) selectGroup() (*pool.Group, *routes.Route, error) {
 		return nil, nil, a.failStatement(a.wait.failure)
 	}
 	t := &a.transaction
-	if t.tenant == nil && a.cell != "" {
+	a.hasSubstituteCell = t.tenant == nil && a.isDescribingTenantCall && a.cell != "" && a.wait.lastRetry.reason == retryUnavailable
+	if t.tenant == nil && a.cell != "" && !a.hasSubstituteCell {
 		return a.selectNamedGroup()
 	}
 	if t.tenant == nil {
@@ -390,7 +407,7 @@ func (a *attacher) waitInQueue(waiter *pool.Waiter, route *routes.Route, isStand
 		case <-changed:
 			current := a.transaction.tenant.GetRoute()
 			changed = current.Changed
-			if current.Cell != route.Cell && a.round.isReplayable {
+			if current.Cell != route.Cell && a.requestAttempt.isReplayable() {
 				return func() error { return a.scheduleRetry(retry{reason: retryRerouted, route: route}) }
 			}
 		}

@@ -13,9 +13,12 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/router"
 )
 
 // fakeAuthority serves routes that a test publishes, so that the test controls what a router knows and when.
@@ -32,16 +35,25 @@ type fakeAuthority struct {
 	// ReportLatency updates these fields.
 	latencyReportCount int
 	requestCounts      map[string]int
-	// getShare answers RenewShares. If it is nil, the router's connections have no budget.
-	getShare func(*cellshiftv1.ConnectionReport) int32
+	// getQuota answers RenewShares. If it is nil, the router's connections have no budget.
+	getQuota func(*cellshiftv1.ConnectionReport) int32
 	// codeVersion is that of every cell in those answers, unless it is 0.
 	codeVersion atomic.Int64
+	// routerCount is that of those answers.
+	routerCount atomic.Int32
+	// revision counts the published routes. Each update ends with it, as the epoch of revisionTenant.
+	revision domain.Epoch
+	// follower is the last started router, or nil if it or the authority has stopped.
+	follower atomic.Pointer[router.Router]
+	t        testing.TB
 }
+
+const revisionTenant = "revision"
 
 func newFakeAuthority(t testing.TB, cells []*cellshiftv1.CellAddress) *fakeAuthority {
 	authority := &fakeAuthority{
 		cells: cells, routes: map[string]*cellshiftv1.Route{}, unlisted: map[string]*cellshiftv1.Route{}, changed: make(chan struct{}),
-		requestCounts: map[string]int{},
+		requestCounts: map[string]int{}, t: t,
 	}
 	mux := http.NewServeMux()
 	mux.Handle(cellshiftv1connect.NewRouteServiceHandler(authority))
@@ -51,14 +63,24 @@ func newFakeAuthority(t testing.TB, cells []*cellshiftv1.CellAddress) *fakeAutho
 	return authority
 }
 
-func (a *fakeAuthority) stopServer() { _ = a.server.Config.Close() }
+func (a *fakeAuthority) stopServer() {
+	a.follower.Store(nil)
+	_ = a.server.Config.Close()
+}
 
+// publishRoute returns when the follower, if there is one, has applied route.
 func (a *fakeAuthority) publishRoute(route *cellshiftv1.Route) {
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	a.routes[route.GetTenant()] = route
+	a.revision++
+	revision := a.revision
 	close(a.changed)
 	a.changed = make(chan struct{})
+	a.mutex.Unlock()
+	assert.Eventually(a.t, func() bool {
+		follower := a.follower.Load()
+		return follower == nil || follower.GetRouteEpoch(revisionTenant) >= revision
+	}, testTimeout, time.Millisecond, "the router has not received revision %d", revision)
 }
 
 func (a *fakeAuthority) addUnlistedRoute(spelling string, route *cellshiftv1.Route) {
@@ -82,6 +104,7 @@ func (a *fakeAuthority) WatchRoutes(ctx context.Context, _ *cellshiftv1.WatchRou
 	for isFirst := true; ; isFirst = false {
 		a.mutex.Lock()
 		update := &cellshiftv1.WatchRoutesResponse{Cells: a.cells, Routes: slices.Collect(maps.Values(a.routes)), FullListing: isFirst, Synchronized: isFirst}
+		update.Routes = append(update.Routes, &cellshiftv1.Route{Tenant: revisionTenant, Cell: "no-cell", Epoch: int64(a.revision)})
 		changed := a.changed
 		a.mutex.Unlock()
 		if err := stream.Send(update); err != nil {

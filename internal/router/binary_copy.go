@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // binaryCopyHeader precedes the first row, in the same message. The server sets no flag and sends no extension.

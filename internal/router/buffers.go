@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 const (
@@ -55,7 +55,7 @@ func (e *exchange) releaseBuffers() {
 	b.pending, b.undoLog, b.scanned = resetSlice(b.pending), resetSlice(b.undoLog), resetSlice(b.scanned)
 	b.script = script{edits: resetSlice(b.script.edits), results: resetSlice(b.script.results)}
 	bufferPool.Put(b)
-	e.buffers, e.client.Output, e.round.failure = nil, nil, nil
+	e.buffers, e.client.Output, e.requestAttempt.failure = nil, nil, nil
 	e.client.ReleaseInput()
 	e.memory.releaseMemory()
 	e.memory.accountStatements(e.statements.namedSize)

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	mathrand "math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,8 +18,8 @@ import (
 
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 	// maxCancelDelay bounds each wait before a cancel request is sent or repeated.
 	maxCancelDelay         = time.Second
 	firstCancelRepeatDelay = 100 * time.Millisecond
+	// firstProcessID is above every process ID of a server, so that pg_terminate_backend with a pooled client's ID cannot end another's session.
+	firstProcessID = 1 << 30
 )
 
 var errClientVanished = errors.New("the client has disconnected")
@@ -43,6 +47,8 @@ type cancelState struct {
 	requestNumber     atomic.Uint64
 	lastCheckedNumber uint64
 	hasClientVanished atomic.Bool
+	// hasSeveralStatements means that a repeated cancel request could reach a later statement of the pipeline than the first one did.
+	hasSeveralStatements atomic.Bool
 	// isServing becomes false before the client can have the last response, and so before requestNumber changes.
 	isServing atomic.Bool
 
@@ -78,7 +84,10 @@ func (c *cancelState) forgetCancellation() {
 	}
 }
 
-func (c *cancelState) startRequest() { c.requestNumber.Add(1) }
+func (c *cancelState) startRequest() {
+	c.hasSeveralStatements.Store(false)
+	c.requestNumber.Add(1)
+}
 
 func (c *cancelState) finishRequest() { c.requestNumber.Add(1) }
 
@@ -92,37 +101,40 @@ func (e *exchange) checkCancellation(kind sqlscan.Kind) error {
 
 // cancelRegistry finds sessions by the key that their clients were given.
 type cancelRegistry struct {
-	mutex    sync.Mutex
-	lastID   uint32
-	sessions map[uint32]*cancelState
+	mutex  sync.Mutex
+	lastID uint32
+	// sessions has several for one process ID if they are pinned logins on different servers.
+	sessions map[uint32][]*cancelState
 }
 
 func (r *cancelRegistry) addSession(s *session) *pgproto3.BackendKeyData {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.sessions == nil {
-		r.sessions = map[uint32]*cancelState{}
+		// Clients compare the IDs of sessions on different routers.
+		r.sessions, r.lastID = map[uint32][]*cancelState{}, firstProcessID+mathrand.Uint32N(firstProcessID)
 	}
-	r.advanceID()
-	for r.sessions[r.lastID] != nil {
-		r.advanceID()
+	for s.cancel.processID == 0 {
+		if r.advanceID(); r.sessions[r.lastID] == nil {
+			s.cancel.processID = r.lastID
+		}
 	}
-	s.cancel.processID = r.lastID
 	_, _ = rand.Read(s.cancel.secret) // Never fails.
-	r.sessions[r.lastID] = &s.cancel
-	return &pgproto3.BackendKeyData{ProcessID: r.lastID, SecretKey: s.cancel.secret}
+	r.sessions[s.cancel.processID] = append(r.sessions[s.cancel.processID], &s.cancel)
+	return &pgproto3.BackendKeyData{ProcessID: s.cancel.processID, SecretKey: s.cancel.secret}
 }
 
-// advanceID stays above every process ID of a server, so that pg_terminate_backend with a client's ID cannot end another's session.
-func (r *cancelRegistry) advanceID() {
-	const firstID = 1 << 30
-	r.lastID = max(firstID, r.lastID%math.MaxInt32+1)
-}
+func (r *cancelRegistry) advanceID() { r.lastID = max(firstProcessID, r.lastID%math.MaxInt32+1) }
 
 func (r *cancelRegistry) removeSession(s *session) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delete(r.sessions, s.cancel.processID)
+	id := s.cancel.processID
+	if others := slices.DeleteFunc(r.sessions[id], func(state *cancelState) bool { return state == &s.cancel }); len(others) > 0 {
+		r.sessions[id] = others
+	} else {
+		delete(r.sessions, id)
+	}
 }
 
 // cancelStatement serves a CancelRequest. key is its process ID and secret.
@@ -131,11 +143,13 @@ func (r *cancelRegistry) cancelStatement(ctx context.Context, key []byte) {
 		return
 	}
 	r.mutex.Lock()
-	state := r.sessions[binary.BigEndian.Uint32(key)]
+	states := slices.Clone(r.sessions[binary.BigEndian.Uint32(key)])
 	r.mutex.Unlock()
-	if state == nil || subtle.ConstantTimeCompare(state.secret, key[4:]) != 1 {
+	index := slices.IndexFunc(states, func(state *cancelState) bool { return subtle.ConstantTimeCompare(state.secret, key[4:]) == 1 })
+	if index < 0 {
 		return
 	}
+	state := states[index]
 	state.waitForRequestStart()
 	requestNumber := state.requestNumber.Load()
 	state.cancelRequest(ctx)
@@ -162,7 +176,7 @@ func (r *cancelRegistry) listLongRequests() []*cancelState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var states []*cancelState
-	for _, state := range r.sessions {
+	for state := range r.iterateSessions {
 		number := state.requestNumber.Load()
 		if number%2 == 1 && number == state.lastCheckedNumber {
 			states = append(states, state)
@@ -170,6 +184,17 @@ func (r *cancelRegistry) listLongRequests() []*cancelState {
 		state.lastCheckedNumber = number
 	}
 	return states
+}
+
+// iterateSessions requires mutex.
+func (r *cancelRegistry) iterateSessions(yield func(*cancelState) bool) {
+	for _, states := range r.sessions {
+		for _, state := range states {
+			if !yield(state) {
+				return
+			}
+		}
+	}
 }
 
 func (c *cancelState) interruptWait() {
@@ -210,7 +235,7 @@ func (c *cancelState) cancelRequest(ctx context.Context) {
 func (c *cancelState) repeatCancellation(ctx context.Context, requestNumber uint64) {
 	for delay := firstCancelRepeatDelay; delay < maxCancelDelay && c.requestNumber.Load() <= requestNumber; delay *= 2 {
 		time.Sleep(delay)
-		if !c.isCancellationPending(requestNumber) || c.hasCancelledRunningMessage() {
+		if !c.isCancellationPending(requestNumber) || c.hasSeveralStatements.Load() || c.hasCancelledRunningMessage() {
 			continue
 		}
 		c.mutex.Lock()

@@ -17,24 +17,25 @@ const minCancellableAge = 10 * time.Millisecond
 // precedesCommit reports whether a server that has not finished current cannot have committed any of the request.
 func (r responseReader) precedesCommit(current *expectation) bool {
 	switch {
-	case !r.round.mayCommit:
+	case !r.requestAttempt.mayCommit:
 		return true
-	case r.round.hasCompletedStatement || current.requestType == wire.Sync:
+	case r.requestAttempt.hasCompletedStatement || current.requestType == wire.Sync:
 		return false
 	case current.getOrigin() != originClient:
 		return true
 	case current.requestType == wire.Execute:
-		return r.round.isReplayable // Such a statement commits at Sync.
+		return r.requestAttempt.isReplayable() // Such a statement commits at Sync.
 	}
 	return !current.endsWithReadyForQuery()
 }
 
-// isCancelledWriter reports whether lost is how a mover ends a long writer, and the transaction is certainly rolled back.
+// isCancelledWriter reports whether lost is how a move ends a long writer or the holder of an admission lock, and the transaction is certainly rolled back.
 // Only the termination of a backend ends a transaction that is idle.
 func (s *session) isCancelledWriter(lost *backendError) bool {
 	t := &s.transaction
-	return lost.precedesCommit && pg.HasCode(lost.cause, pgerrcode.AdminShutdown) && !s.round.hasStandbyBarrier &&
-		(s.mayCancelWriter(cmp.Or(t.timing.start, time.Now())) && t.timing.hasAccessedData || t.isStarted && s.router.routes.HasMove(s.group.Address.Name))
+	return lost.precedesCommit && pg.HasCode(lost.cause, pgerrcode.AdminShutdown) && !s.requestAttempt.hasStandbyBarrier &&
+		(s.mayCancelWriter(cmp.Or(t.timing.start, time.Now())) && t.timing.hasAccessedData || t.isStarted() && s.router.routes.HasMove(s.group.Address.Name) ||
+			t.guard.admissionLock != lockAbsent && s.group.MayExpectSeal(t.tenant))
 }
 
 func (e *exchange) mayCancelWriter(start time.Time) bool {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // OIDs of PostgreSQL's own objects.
@@ -110,17 +110,22 @@ func (tr *translator) translateCatalogQuery(info *sqlscan.Statement, sql string)
 
 // translateArguments returns the arguments of a catalog query's Bind with the cell's OIDs.
 func (t *typeTranslator) translateArguments(arguments []byte) []byte {
+	return replaceArgumentOIDs(arguments, t.translateForCell)
+}
+
+// replaceArgumentOIDs returns a copy of the arguments of Bind, with convert applied to each integer.
+func replaceArgumentOIDs(arguments []byte, convert func(uint32) uint32) []byte {
 	formats, values, resultFormats, ok := wire.SplitArguments(slices.Clone(arguments))
 	if !ok {
 		return arguments
 	}
 	for index, value := range values {
 		if formats.IsBinary(index) {
-			replaceBinaryOIDs(value, t.translateForCell)
+			replaceBinaryOIDs(value, convert)
 		}
 		// A value of type text has its digits in both formats. No binary integer has the length of a type's number.
 		if !formats.IsBinary(index) || len(value) > 8 {
-			values[index] = replaceTextOIDs(value, t.translateForCell)
+			values[index] = replaceTextOIDs(value, convert)
 		}
 	}
 	return append(wire.AppendValues(slices.Clone(formats), values), resultFormats...)

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"io"
 	"net"
 	"time"
@@ -14,8 +13,6 @@ type clientConn struct {
 	*wire.Conn
 	// socket is the connection below TLS. Unlike Conn.Conn, it never changes.
 	socket net.Conn
-	// shutdown ends when the router is told to stop.
-	shutdown context.Context
 }
 
 // interruptRead makes the current or next read fail with a timeout. Any goroutine may call it.
@@ -30,10 +27,10 @@ func (c *clientConn) retryRead(err error) bool {
 		return false
 	}
 	c.clearInterruption()
-	return c.shutdown.Err() == nil
+	return true
 }
 
-// waitForHeader ignores an interruption by the pool, which the request's own use of the pool serves.
+// waitForHeader ignores an interruption by the pool or a shutdown, which the request's own use of the pool or its end serves.
 func (c *clientConn) waitForHeader() (messageType byte, size int, err error) {
 	for {
 		messageType, size, err = c.PeekHeader()

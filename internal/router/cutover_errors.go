@@ -27,8 +27,8 @@ func newCutoverSideEffectError(failure *pgconn.PgError) *pgconn.PgError {
 // of which a part can have committed. A client that repeats the request would apply that part twice.
 func (r responseReader) isRetryableAfterCommit(current *expectation, failure *pgconn.PgError) bool {
 	// hasCommitted is already set when the router fails a procedure that it has not sent.
-	isRouterFailure := failure == current.replacement && r.round.hasCompletedStatement
-	return r.round.hasCommitted && failure.Code == pgerrcode.SerializationFailure && (failure.SchemaName == "cellshift" || isRouterFailure)
+	isRouterFailure := failure == current.replacement && r.requestAttempt.hasCompletedStatement
+	return r.requestAttempt.hasCommitted() && failure.Code == pgerrcode.SerializationFailure && (failure.SchemaName == "cellshift" || isRouterFailure)
 }
 
 func newPartialCommitError(failure *pgconn.PgError) *pgconn.PgError {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -194,7 +195,8 @@ func TestPartlyCommittedRequestIsNotRetryable(t *testing.T) {
 			f.beginMove()
 			blocker := pgtest.Connect(t, f.cells[0].AdminDSN)
 			f.executeSQL(blocker, "SELECT pg_advisory_lock(10)")
-			result := f.startSQL(f.connectClient("app@1"), sql)
+			// Only an edited string has a guard before the read that follows the cutover.
+			result := f.startSQL(f.connectClient("app@1", editsSetting, strconv.FormatBool(strings.HasSuffix(sql, counterSQL))), sql)
 			f.waitForActivity(0, "wait_event = 'advisory'")
 			f.finishCutover(f.freezeTenant())
 			f.executeSQL(blocker, "SELECT pg_advisory_unlock(10)")

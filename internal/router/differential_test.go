@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -28,7 +28,7 @@ const (
 	observationSQL = `SELECT current_user, current_setting('work_mem'), current_setting('search_path'), current_setting('TimeZone'),
 		current_setting('application_name'), coalesce(current_setting('shop.customer', true), ''), coalesce(current_setting('shop.region', true), ''),
 		ARRAY(SELECT relname FROM pg_class WHERE relnamespace = pg_my_temp_schema() ORDER BY 1),
-		ARRAY(SELECT objid FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid() AND objsubid = 2 ORDER BY 1),
+		ARRAY(SELECT objid FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid() AND objsubid = 2 AND classid <> 1129533525 ORDER BY 1),
 		ARRAY(SELECT pg_listening_channels()), ARRAY(SELECT name FROM pg_cursors WHERE is_holdable),
 		ARRAY(SELECT name FROM pg_prepared_statements WHERE from_sql), (SELECT n FROM public.item WHERE org_id = '@' AND id = 100 + #)`
 	nextValueSQL = "SELECT nextval('public.ids')"

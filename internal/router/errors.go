@@ -49,7 +49,7 @@ func newMalformedError(messageType byte) error {
 
 func newNoTenantError() *pgconn.PgError {
 	return addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "the connection has no tenant, so it can only change settings and read the system catalogs"),
-		"Run SET cellshift.tenant = 'KEY', or connect to the database NAME@KEY or NAME@cell:CELL, or start the router with --default-cell.")
+		"Run SET LOCAL cellshift.tenant = 'KEY' in a transaction, or connect to the database NAME@KEY or NAME@cell:CELL, or start the router with --default-cell.")
 }
 
 func newShutdownError() *pgconn.PgError {

@@ -43,14 +43,13 @@ type exchange struct {
 	avoidsSessionTenant bool
 	// avoidsStandbys means that a transaction has failed because it needed the primary. It is never cleared.
 	avoidsStandbys bool
-	// mayKnowServerProcessID means that a statement can have called pg_backend_pid(). It is never cleared.
-	mayKnowServerProcessID bool
+	processIDs     processIDUse
 
 	attachment
 	// A retry restores transaction, begins a new round, and keeps wait.
-	transaction transaction
-	round       round
-	wait        waitState
+	transaction    transaction
+	requestAttempt requestAttempt
+	wait           waitState
 	// history is nil unless the open transaction can be replayed.
 	history *history
 
@@ -83,10 +82,10 @@ type attachment struct {
 	relay  copyRelay
 }
 
-// round is the state of one attempt to serve a request.
-type round struct {
-	// isReplayable means that the client has seen no result of the transaction, and nothing has committed.
-	isReplayable bool
+// requestAttempt is the state of one attempt to serve a request.
+type requestAttempt struct {
+	replayState
+	guardProgress
 	// isFirst means that no earlier request of the transaction has accessed data.
 	isFirst bool
 	// mayCommit means that a message which can commit data has been translated.
@@ -95,23 +94,16 @@ type round struct {
 	hasDataStatement bool
 	// hasTransactionEnd means that a statement which ends a transaction has been translated.
 	hasTransactionEnd bool
-	// hasCommitted means that a part of the request has committed, or can have without a response saying so.
-	hasCommitted bool
 	// hasCompletedStatement means that one of the client's statements has returned its tag.
 	hasCompletedStatement bool
 	// isGuarded means that the current transaction has been guarded in this round.
-	isGuarded    bool
-	hasSentGuard bool
-	// hasSentBoundGuard means that isReplayable must not change before that guard's result has been read.
-	hasSentBoundGuard bool
-	hasPassedGuard    bool
+	isGuarded bool
 	// fenceWaitStart is zero unless the attempt was sent then, and can have waited in the cell: for a freeze, or for a global row.
 	fenceWaitStart time.Time
 	// attachTime is zero unless the backend was idle after the request arrived, so that its transaction has begun since.
 	attachTime time.Time
-	// checkedEpoch is the minimum epoch that the last guard was given, for checkedTenant.
-	checkedEpoch  domain.Epoch
-	checkedTenant *routes.Tenant
+	// checkedEpoch is the minimum epoch that the last guard was given.
+	checkedEpoch domain.Epoch
 	// hasTenantLeft means that failure is a refusal by a cell that no longer owns the tenant.
 	hasTenantLeft bool
 	// isRepeatable is the result of sendReplayProbe.
@@ -131,6 +123,8 @@ type round struct {
 	binaryCopy binaryCopy
 	// typeRows is the incomplete result of readUncommittedTypes.
 	typeRows [][]string
+	// settingRows is the result of pool.SettingProbe.
+	settingRows [][]string
 	// deferredTag is a CommandComplete that the client gets with the next ReadyForQuery, unless an error precedes that.
 	deferredTag wire.Message
 	// undoLength is the length of the undo log before the message that is being translated.
@@ -142,7 +136,7 @@ type round struct {
 // expectResponse records a message in the backend's output. The result is valid until the next call.
 func (e *exchange) expectResponse(requestType byte, source origin) *expectation {
 	e.isSynchronized = false
-	e.pending = append(e.pending, expectation{requestType: requestType, source: source, undoLength: e.round.undoLength})
+	e.pending = append(e.pending, expectation{requestType: requestType, source: source, undoLength: e.requestAttempt.undoLength})
 	return &e.pending[len(e.pending)-1]
 }
 
@@ -190,7 +184,7 @@ func (e *exchange) queueReply(response []byte) {
 	if len(e.pending) == 0 {
 		e.client.Output = append(e.client.Output, response...)
 	} else {
-		e.pending = append(e.pending, expectation{reply: response, undoLength: e.round.undoLength})
+		e.pending = append(e.pending, expectation{reply: response, undoLength: e.requestAttempt.undoLength})
 	}
 }
 
@@ -224,7 +218,7 @@ func (e *exchange) receiveResponses() error {
 
 // streamOutput sends the responses so far, before the round has ended.
 func (e *exchange) streamOutput() error {
-	e.round.isReplayable = false
+	e.requestAttempt.forbidReplay()
 	if err := e.confirmStandbyResults(); err != nil {
 		return err
 	}
@@ -249,16 +243,17 @@ func (e *exchange) failStatement(failure *pgconn.PgError) error {
 		e.pending[len(e.pending)-1].replacement = failure
 		return e.receiveResponses()
 	}
-	e.transaction.isFailed = e.transaction.isExplicit
+	e.transaction.failBlock()
 	e.recordFailure(failure)
 	e.client.Output = wire.AppendError(e.client.Output, failure)
 	return errInterrupted
 }
 
 func (e *exchange) recordFailure(failure *pgconn.PgError) {
-	e.round.failure, e.round.isReplayable = failure, false
-	e.transaction.isSkipping, e.transaction.isAborted, e.transaction.isStarted = true, true, true
-	e.transaction.isPendingTenantVoid = true
+	e.requestAttempt.failure = failure
+	e.requestAttempt.forbidReplay()
+	e.transaction.isSkipping, e.transaction.isAborted, e.transaction.isPendingTenantInvalid = true, true, true
+	e.transaction.advanceProgress(progressStarted)
 	e.transaction.guard.recordRollback()
 }
 
@@ -267,7 +262,7 @@ func (e *exchange) requireUsableTransaction() error {
 	if err := e.receiveResponses(); err != nil {
 		return err
 	}
-	if e.transaction.isFailed {
+	if e.transaction.isFailed() {
 		return e.failStatement(newError(pgerrcode.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block"))
 	}
 	return nil

@@ -6,8 +6,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 var (
@@ -37,7 +37,7 @@ func (tr *translator) translateParse(message wire.Message) error {
 		}
 	}
 	parsed := tr.newStatement(sql, parameterTypes, len(name) > 0)
-	if err := tr.admitPreparation(parsed); err != nil {
+	if err := tr.checkPreparation(parsed); err != nil {
 		return err
 	}
 	switch {
@@ -56,12 +56,12 @@ func (tr *translator) translateParse(message wire.Message) error {
 	return nil
 }
 
-// admitPreparation attaches a backend if the statement needs one, and otherwise applies the server's rule for failed transactions.
-func (tr *translator) admitPreparation(target *statement) error {
+// checkPreparation attaches a backend if the statement needs one, and otherwise applies the server's rule for failed transactions.
+func (tr *translator) checkPreparation(target *statement) error {
 	switch kind := target.info.Kind; {
 	case !isLocal(target.info):
 		return tr.attachForDescription(target)
-	case tr.transaction.isFailed && kind != sqlscan.KindCommit && kind != sqlscan.KindRollback:
+	case tr.transaction.isFailed() && kind != sqlscan.KindCommit && kind != sqlscan.KindRollback:
 		return tr.requireUsableTransaction()
 	default:
 		return nil
@@ -70,7 +70,7 @@ func (tr *translator) admitPreparation(target *statement) error {
 
 // attachForDescription attaches a backend for Parse or Describe, which access no data and may therefore run on any cell.
 func (tr *translator) attachForDescription(target *statement) error {
-	if t := &tr.transaction; !t.isStarted {
+	if t := &tr.transaction; !t.isStarted() {
 		// The comment selects the cell, but names the tenant only when the statement runs.
 		named := t.namedTenant
 		err := tr.tenants.applyTenantComment(target.info, false)
@@ -80,6 +80,8 @@ func (tr *translator) attachForDescription(target *statement) error {
 		}
 	}
 	tr.recordNullableSettings(target.info, target.SQL)
+	tr.attacher.isDescribingTenantCall = len(target.info.SetConfigCalls) > 0
+	defer func() { tr.attacher.isDescribingTenantCall = false }()
 	return tr.attacher.attachBackend(target.info)
 }
 
@@ -101,7 +103,7 @@ func (tr *translator) translateBind(message wire.Message) error {
 		return err
 	}
 	if isLocal(bound.info) {
-		if err := tr.admitPreparation(bound); err != nil {
+		if err := tr.checkPreparation(bound); err != nil {
 			return err
 		}
 		tr.portals.setStatement(string(portal), bound)
@@ -115,10 +117,13 @@ func (tr *translator) translateBind(message wire.Message) error {
 		return err
 	}
 	// Bind takes the statement's snapshot, so the guard must precede it.
-	if err := tr.admitStatement(bound.info, bound.SQL); err != nil {
+	if err := tr.attachForStatement(bound.info, bound.SQL); err != nil {
 		return err
 	}
-	if err := tr.admitCalls(bound.info, bound.SQL, arguments); err != nil {
+	if tr.requestAttempt.hasDataStatement && bound.info.Kind.AccessesData() {
+		tr.cancel.hasSeveralStatements.Store(true)
+	}
+	if err := tr.checkCalls(bound.info, bound.SQL, arguments); err != nil {
 		return err
 	}
 	if err := tr.ensurePrepared(bound); err != nil {
@@ -206,8 +211,8 @@ func (tr *translator) translateExecute(message wire.Message) error {
 		return tr.executeLocalPortal(executed)
 	}
 	// The portal can be from an earlier round.
-	if tr.backend == nil || info.Kind.AccessesData() && !tr.round.isGuarded {
-		if err := tr.admitStatement(info, executed.SQL); err != nil {
+	if tr.backend == nil || info.Kind.AccessesData() && !tr.requestAttempt.isGuarded {
+		if err := tr.attachForStatement(info, executed.SQL); err != nil {
 			return err
 		}
 	}
@@ -251,7 +256,7 @@ func (tr *translator) executeLocalPortal(executed *statement) error {
 	if isHandled, err := tr.executeLocally(executed.info, executed.SQL); isHandled {
 		return err
 	}
-	if err := tr.admitStatement(executed.info, executed.SQL); err != nil {
+	if err := tr.attachForStatement(executed.info, executed.SQL); err != nil {
 		return err
 	}
 	tr.recordExecution(executed.info, executed.SQL)

@@ -14,10 +14,12 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/router"
 	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 const terminateBackendsSQL = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = current_database() AND usename = 'app'"
@@ -146,4 +148,36 @@ func TestCellTLS(t *testing.T) {
 		config.CellTLS = pool.TLSOptions{Mode: "verify-full", RootCertificateFile: certificatePath}
 	})
 	require.Equal(t, "t", f.queryText(f.connectClient("app@1"), "SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"))
+
+	// Without options of its own, a router verifies the server as the cell's address says.
+	startRouterWithRoot := func(path string) {
+		f.authority.setCellTLS("verify-full", path)
+		f.startRouter(func(config *router.Config) { config.BufferTimeout = 200 * time.Millisecond })
+	}
+	startRouterWithRoot("system")
+	_, err = f.tryConnect("app@1")
+	require.ErrorContains(t, err, "unknown authority")
+	startRouterWithRoot(certificatePath)
+	require.Equal(t, "t", f.queryText(f.connectClient("app@1"), "SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"))
+}
+
+func (a *fakeAuthority) setCellTLS(mode, rootCertificate string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.cells = sliceutil.Map(a.cells, proto.CloneOf)
+	for _, cell := range a.cells {
+		cell.SslMode, cell.SslRootCertificate = mode, rootCertificate
+	}
+}
+
+func TestSubstituteOfTheDefaultCellRunsNothingWithoutATenant(t *testing.T) {
+	f := newFixture(t, func(config *router.Config) { config.DefaultCell, config.BufferTimeout = cellNames[0], time.Second })
+	conn := f.connectClient("app")
+	f.executeSQL(f.admins[1], "ALTER DATABASE "+f.cells[0].Name+" ALLOW_CONNECTIONS false")
+	f.executeSQL(f.admins[0], terminateBackendsSQL)
+	const assignmentSQL = "SELECT set_config('cellshift.tenant', $1, true)"
+	f.executeSQL(conn, "BEGIN")
+	_, err := conn.Prepare(f.ctx, "assign", assignmentSQL)
+	require.NoError(t, err)
+	require.Error(t, f.trySQL(conn, "SELECT current_database()"))
 }

@@ -17,8 +17,8 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -135,7 +135,7 @@ func (f *fixture) setUpCell(index int) *cellshiftv1.CellAddress {
 func (f *fixture) startRouter(options ...func(*router.Config)) {
 	config := router.GetDefaultConfig()
 	config.Users, config.Pool = f.newUsers(f.password), pool.Limits{Size: 4, TenantSize: 3}
-	config.BufferTimeout, config.QueueTimeout = testTimeout, testTimeout
+	config.BufferTimeout, config.QueueTimeout, config.DrainTimeout = testTimeout, testTimeout, 0
 	for _, option := range options {
 		option(&config)
 	}
@@ -151,9 +151,14 @@ func (f *fixture) startRouter(options ...func(*router.Config)) {
 		defer close(done)
 		assert.NoError(f.t, server.Serve(ctx, listener))
 	}()
-	f.address, f.stopRouter = listener.Addr().String(), func() { cancel(); <-done }
+	f.address, f.stopRouter = listener.Addr().String(), func() {
+		f.authority.follower.CompareAndSwap(server, nil)
+		cancel()
+		<-done
+	}
 	f.t.Cleanup(f.stopRouter)
 	require.Eventually(f.t, server.IsReady, testTimeout, time.Millisecond)
+	f.authority.follower.Store(server)
 }
 
 func withPoolSize(size, tenantSize int) func(*router.Config) {
@@ -171,7 +176,7 @@ func (f *fixture) tryConnect(database string, parameters ...string) (*pgx.Conn, 
 
 // tryConnectUnmanaged returns a connection that the caller must close.
 func (f *fixture) tryConnectUnmanaged(database string, parameters ...string) (*pgx.Conn, error) {
-	query := url.Values{"sslmode": {"disable"}, "user": {postgres.AppRole}, "password": {f.password}, "dbname": {database}}
+	query := url.Values{"sslmode": {"disable"}, "user": {postgres.AppRole}, "password": {f.password}, "dbname": {database}, "cellshift.session_tenant": {"on"}}
 	for index := 0; index < len(parameters); index += 2 {
 		query.Set(parameters[index], parameters[index+1])
 	}

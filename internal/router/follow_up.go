@@ -1,7 +1,6 @@
 package router
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -9,7 +8,8 @@ import (
 
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 const (
@@ -20,45 +20,51 @@ const (
 		THEN 'Cellshift: a statement has assigned the tenant under a computed name' ELSE '0' END)::pg_catalog.int4`
 	checkOwnerSQL       = "SELECT cellshift.check_owner(@key@)"
 	checkGlobalReadsSQL = "SELECT cellshift.check_global_reads()"
+	// cachedGlobalReadCheckSQL is empty once planned, unless the cell's generation has changed, which precedes every seal. The domain makes that plan current.
+	cachedGlobalReadCheckSQL = checkGlobalReadsSQL + " WHERE CASE WHEN @is_current THEN false ELSE $1::cellshift.checked_generation IS NOT NULL END"
 )
 
 // followUp is a statement of the router that runs directly after one of the client, in the same transaction.
 type followUp struct {
 	sql    string
 	source origin
+	// isCheck means that the statement is useless once the transaction has ended.
+	isCheck bool
 }
 
 // listFollowUps returns the statements that correct or check the settings, or check the reads, after info. recordProgress must have seen info.
 func (tr *translator) listFollowUps(info *sqlscan.Statement, sql string) (followUps []followUp) {
 	for _, assignment := range tr.settings.formatStartupAssignments(tr.group, info, sql) {
-		followUps = append(followUps, followUp{assignment, originRouter})
+		followUps = append(followUps, followUp{assignment, originRouter, false})
 	}
-	if tr.needsGlobalReadCheck(info, sql) {
-		followUps = append(followUps, followUp{checkGlobalReadsSQL, originRouter})
+	if tr.needsGlobalReadCheck(info) && !info.IsChannelCommand(sql) {
+		followUps = append(followUps, followUp{checkGlobalReadsSQL, originRouter, true})
 	}
 	if tr.needsSequencePositionCheck(info) {
-		followUps = append(followUps, followUp{tr.transaction.formatTenantSQL(checkOwnerSQL), originRouter})
+		followUps = append(followUps, followUp{tr.transaction.formatTenantSQL(checkOwnerSQL), originRouter, true})
 	}
-	tr.round.hasDataStatement = tr.round.hasDataStatement || info.Kind.AccessesData()
+	tr.requestAttempt.hasDataStatement = tr.requestAttempt.hasDataStatement || info.Kind.AccessesData()
 	switch t := &tr.transaction; {
-	case info.Kind == sqlscan.KindSetup && info.Flags.Has(sqlscan.FlagDefault) && t.hasSnapshot && t.tenant != nil:
+	case info.Kind == sqlscan.KindSetup && info.Flags.Has(sqlscan.FlagDefault) && t.hasSnapshot() && t.tenant != nil:
 		// No guard precedes the deferred triggers and held cursors of the statements before RESET ALL.
-		return append(followUps, followUp{t.formatTenantSQL(restoreTenantSQL), originRouter})
-	case t.effects.Has(sqlscan.FlagComputesSettingName) && info.Kind.AccessesData() && !t.isStandalone &&
-		(info.Flags | findCallEffects(tr.group, info, tr.settings.maskText(sql), tr.settings.parameters.HasBackslashEscapes).Flags).Has(sqlscan.FlagComputesSettingName):
-		return append(followUps, followUp{t.formatTenantSQL(checkTenantSQL), originTenantCheck})
+		return append(followUps, followUp{t.formatTenantSQL(restoreTenantSQL), originRouter, true})
+	case !t.isStandalone && tr.mayComputeTenantSetting(info, sql):
+		return append(followUps, followUp{t.formatTenantSQL(checkTenantSQL), originTenantCheck, true})
 	default:
 		return followUps
 	}
 }
 
-// needsGlobalReadCheck reports whether info can read a global table in a snapshot that does not directly follow the guard: that of a later statement, or of a function.
-func (tr *translator) needsGlobalReadCheck(info *sqlscan.Statement, sql string) bool {
-	if t := &tr.transaction; t.tenant == nil || t.isStandalone || !info.Kind.AccessesData() || info.Kind == sqlscan.KindCopyIn || !tr.group.Catalog.HasGlobalTables() {
-		return false
-	}
-	return tr.round.hasDataStatement ||
-		slices.ContainsFunc(sqlscan.ListCalledFunctions(tr.settings.maskText(sql), tr.settings.parameters.HasBackslashEscapes), tr.group.Catalog.HasFunction)
+// mayComputeTenantSetting reports whether info can assign a setting under a computed name. checkCalls must have seen info.
+func (tr *translator) mayComputeTenantSetting(info *sqlscan.Statement, sql string) bool {
+	return tr.transaction.effects.Has(sqlscan.FlagComputesSettingName) && info.Kind.AccessesData() &&
+		(info.Flags | findCallEffects(tr.group, info, tr.settings.maskText(sql), tr.settings.parameters.HasBackslashEscapes).Flags).Has(sqlscan.FlagComputesSettingName)
+}
+
+// needsGlobalReadCheck reports whether info can read a global table. Any statement can take its snapshot after a seal that follows its guard, as after a wait for a lock.
+func (tr *translator) needsGlobalReadCheck(info *sqlscan.Statement) bool {
+	t := &tr.transaction
+	return t.tenant != nil && !t.isStandalone && info.Kind.AccessesData() && info.Kind != sqlscan.KindCopyIn && tr.group.Catalog.HasGlobalTables()
 }
 
 // needsSequencePositionCheck reports whether info can see a sequence that a seal after the guard has exhausted. A standby's results are always checked.
@@ -69,8 +75,22 @@ func (tr *translator) needsSequencePositionCheck(info *sqlscan.Statement) bool {
 
 func (tr *translator) sendFollowUps(followUps []followUp) {
 	for _, next := range followUps {
-		tr.sendInternal(pool.NewInternalStatement(next.sql), noArguments, next.source)
+		if next.sql != checkGlobalReadsSQL || !tr.guard.trySendCachedGlobalReadCheck() {
+			tr.sendInternal(pool.NewInternalStatement(next.sql), noArguments, next.source)
+		}
 	}
+}
+
+// trySendCachedGlobalReadCheck does nothing unless the transaction's admission rests on a generation.
+func (g readGuard) trySendCachedGlobalReadCheck() bool {
+	form := guardForm{kind: g.findCachedOwnership().Kind, sql: cachedGlobalReadCheckSQL}
+	if !form.testsGeneration() {
+		return false
+	}
+	var anyGeneration [8]byte
+	g.guardArguments = wire.AppendBinaryArguments(g.guardArguments[:0], anyGeneration[:])
+	g.sendInternal(g.prepareGuard(form), g.guardArguments, originRouter)
+	return true
 }
 
 // formatTenantSQL gives template the tenant's key, which is empty without a tenant, and tenantSpellings, each after a comma.

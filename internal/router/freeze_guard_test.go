@@ -10,8 +10,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 func TestFreezeWaitsForLockingReadsAndHoldsNewOnes(t *testing.T) {
@@ -87,9 +88,9 @@ func TestRequestsWaitAtTheTargetUntilTheAttemptEnds(t *testing.T) {
 	_, err := fence.BeginAttempt(f.ctx, f.admins[1], lease, 1, "SELECT 1")
 	require.NoError(t, err)
 	f.sealTenant(f.freezeTenant())
-	const admitSQL = "SELECT cellshift.admit_tenant('1', 0, 1)"
+	const cacheOwnershipSQL = "SELECT cellshift.admit_tenant('1', 0, 1)"
 	direct, start := pgtest.Connect(t, f.cells[1].AdminDSN), time.Now()
-	f.requireCode(pgerrcode.SerializationFailure, f.trySQL(direct, admitSQL))
+	f.requireCode(pgerrcode.SerializationFailure, f.trySQL(direct, cacheOwnershipSQL))
 	require.GreaterOrEqual(t, time.Since(start), 40*time.Millisecond)
 
 	written := f.startSQL(f.connectClient("app@1"), incrementSQL)
@@ -97,7 +98,7 @@ func TestRequestsWaitAtTheTargetUntilTheAttemptEnds(t *testing.T) {
 	require.NoError(t, fence.ActivateAndRelease(f.ctx, f.admins[1], "1", 1, 1, false))
 	require.NoError(t, <-written)
 	require.Equal(t, "1", f.queryText(f.admins[1], counterSQL))
-	f.executeSQL(direct, "BEGIN", admitSQL)
+	f.executeSQL(direct, "BEGIN", cacheOwnershipSQL)
 	require.Equal(t, "0", f.queryText(f.admins[1], "SELECT count(*) FROM pg_locks JOIN pg_database ON oid = database WHERE locktype = 'advisory' AND datname = current_database()"))
 }
 
@@ -120,4 +121,28 @@ func TestReadThatResemblesALockingOneCommitsAfterTheFlip(t *testing.T) {
 	f.executeSQL(conn, "BEGIN", "SELECT n AS update FROM item WHERE org_id = '1'")
 	f.runCutover()
 	f.executeSQL(conn, "COMMIT")
+}
+
+func TestLaterWriteOfANeighbourWaitsForAFreeze(t *testing.T) {
+	for name, mode := range map[string]pgx.QueryExecMode{"simple": pgx.QueryExecModeSimpleProtocol, "extended": pgx.QueryExecModeCacheStatement} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.beginKnownMove()
+			frozen := f.freezeTenant()
+			neighbour := f.connectClient("app@2")
+			// The first request has the full check, which disables the wait in the cell and admits the tenant.
+			f.executeSQL(neighbour, "BEGIN", "UPDATE item SET n = n + 1 WHERE org_id = '2'")
+			written := runInBackground(func() error {
+				_, err := neighbour.Exec(f.ctx, incrementSQL+" AND $1", mode, true)
+				return err
+			})
+			for f.queryText(f.admins[1], "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory' AND datname = "+pg.QuoteLiteral(f.cells[0].Name)) == "0" {
+				require.Empty(t, written, "the write has not waited")
+			}
+			require.NoError(t, frozen.Release(f.ctx))
+			require.NoError(t, <-written)
+			f.executeSQL(neighbour, "COMMIT")
+			require.Equal(t, "1", f.queryText(f.admins[0], counterSQL))
+		})
+	}
 }

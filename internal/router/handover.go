@@ -17,7 +17,7 @@ func (a *attacher) startHandOver(backend *pool.Backend, isStandby bool) error {
 	if !backend.NeedsHandOver() {
 		return nil
 	}
-	if !a.round.isReplayable || isStandby || a.wait.needsSeparateHandOver {
+	if !a.requestAttempt.isReplayable() || isStandby || a.wait.needsSeparateHandOver {
 		return backend.RunHandOver(a.settings.current)
 	}
 	err := backend.AppendHandOver(a.settings.current)
@@ -46,7 +46,7 @@ func (r responseReader) receiveHandOver() error {
 	err = backend.AbortHandOver(err, r.pending[len(r.pending)-1].requestType == wire.Sync)
 	r.wait.needsSeparateHandOver = !errors.Is(err, pool.ErrHandOverRefused)
 	r.wait.recordRefusedBackend()
-	r.round.retry = retry{reason: retryOnOtherBackend}
+	r.requestAttempt.retry = retry{reason: retryOnOtherBackend}
 	return errInterrupted
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local/pgtest"
@@ -57,6 +58,63 @@ func TestUnpredictedStateReachesNoOtherClient(t *testing.T) {
 	f.requireWaiting(locked)
 	require.Equal(t, "t", f.queryText(conn, "SELECT pg_advisory_unlock(1)"))
 	require.NoError(t, <-locked)
+}
+
+func TestCursorOfUnpredictedCodeReachesNoOtherClient(t *testing.T) {
+	f := newFixture(t)
+	f.authority.codeVersion.Store(f.analyzeCode(f.admins[0]))
+	f.restartWithQuotas(newFixedQuota(1))
+	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
+	f.executeSQL(conn, counterSQL)
+	pgtest.Exec(t, f.cells[0].AppDSN, "CREATE FUNCTION open_items() RETURNS void LANGUAGE sql AS 'DECLARE items CURSOR WITH HOLD FOR TABLE item'")
+	f.executeSQL(conn, "SELECT open_items()")
+	f.requireCode(pgerrcode.InvalidCursorName, f.trySQL(other, "FETCH items"))
+}
+
+func TestSetStatementsFollowTheirClientWithoutAListOfAllSettings(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
+	f.executeSQL(f.admins[0], "REVOKE SELECT ON pg_settings FROM PUBLIC")
+	const showSQL = "SELECT concat_ws('|', current_setting('search_path'), current_setting('work_mem'), current_setting('TimeZone'), nullif(current_setting('shop.name', true), ''))"
+	defaults := f.queryText(other, showSQL)
+	f.executeSQL(conn, `SET search_path TO "Ünit", public`, "SET SESSION work_mem = 9216; SET TIME ZONE 'asia/tokyo'", "SET shop.name = 'it''s'")
+	require.Equal(t, defaults, f.queryText(other, showSQL))
+	require.Equal(t, `"Ünit", public|9MB|Asia/Tokyo|it's`, f.queryText(conn, showSQL))
+}
+
+func TestClientsShareAnOlderStatementUntilAMigration(t *testing.T) {
+	f := newFixture(t)
+	f.authority.codeVersion.Store(f.analyzeCode(f.admins[0]))
+	f.restartWithQuotas(newFixedQuota(2))
+	const (
+		orderSQL     = "SELECT 'busy'::mood > 'calm'"
+		parseTimeSQL = "SELECT prepare_time FROM pg_prepared_statements WHERE statement LIKE 'SELECT ''busy%'"
+	)
+	queryPrepared := func(conn *pgx.Conn, sql string) (result bool) {
+		require.NoError(t, conn.QueryRow(f.ctx, sql).Scan(&result))
+		return result
+	}
+	first, blocker := f.connectClient("app@1"), f.connectClient("app@2")
+	f.executeSQL(first, "BEGIN", counterSQL)
+	require.True(t, queryPrepared(first, orderSQL))
+	parseTime := f.queryText(first, parseTimeSQL)
+	// A new client prepares the statement on the second backend, and runs it on the first.
+	runOnFirstBackend := func() bool {
+		conn := f.connectClient("app@1")
+		expected := queryPrepared(conn, orderSQL)
+		f.executeSQL(blocker, "BEGIN", counterSQL)
+		f.executeSQL(first, "COMMIT")
+		// This hand-over reads the version.
+		f.executeSQL(conn, counterSQL)
+		require.Equal(t, expected, queryPrepared(conn, orderSQL))
+		f.executeSQL(first, "BEGIN", counterSQL)
+		f.executeSQL(blocker, "COMMIT")
+		return expected
+	}
+	require.True(t, runOnFirstBackend())
+	require.Equal(t, parseTime, f.queryText(first, parseTimeSQL))
+	f.executeSQL(f.admins[0], "ALTER TYPE mood RENAME VALUE 'calm' TO 'old'; ALTER TYPE mood RENAME VALUE 'busy' TO 'calm'; ALTER TYPE mood RENAME VALUE 'old' TO 'busy'")
+	require.False(t, runOnFirstBackend())
 }
 
 func TestSettingsWithComputedNamesFollowTheirClient(t *testing.T) {

@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -86,6 +87,26 @@ func TestResetRestoresStartupValuesWithoutASnapshot(t *testing.T) {
 		f.queryText(conn, "SELECT concat_ws('|', current_setting('search_path'), current_setting('shop.name'), current_setting('DateStyle'))"))
 }
 
+func TestIsolationLevelCanFollowListenAndNotify(t *testing.T) {
+	const isolationSQL = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"
+	runInBothProtocols(t, func(f *fixture, runSQL func(*pgx.Conn, string) error) {
+		for _, requests := range [][]string{{"BEGIN", "LISTEN jobs", "NOTIFY jobs", isolationSQL}, {"BEGIN", "NOTIFY jobs", isolationSQL}} {
+			conn := f.connectClient("app@1")
+			for _, sql := range requests {
+				require.NoError(f.t, runSQL(conn, sql), sql)
+			}
+			f.executeSQL(conn, "COMMIT", strings.Join(requests, "; "))
+			require.Equal(f.t, "repeatable read", f.queryText(conn, "SELECT current_setting('transaction_isolation')"))
+			f.executeSQL(conn, "COMMIT", "UNLISTEN *")
+		}
+		conn := f.connectClient("app@1")
+		f.executeSQL(conn, "BEGIN")
+		require.NoError(f.t, runSQL(conn, "LISTEN jobs"))
+		f.moveTenantUnannounced()
+		f.requireCode(pgerrcode.SerializationFailure, runSQL(conn, "COMMIT"))
+	})
+}
+
 func TestReplayProbeIgnoresTheLockOfALockingRead(t *testing.T) {
 	f := newFixture(t)
 	f.beginKnownMove()
@@ -101,7 +122,7 @@ func TestReplayProbeIgnoresTheLockOfALockingRead(t *testing.T) {
 func TestReplayOfALockTakesNoSnapshot(t *testing.T) {
 	f := newFixture(t)
 	f.beginKnownMove()
-	conn := f.connectClient("app@1")
+	conn := f.connectClient("app@1", editsSetting, "on")
 	f.executeSQL(conn, "BEGIN", "LOCK org IN ACCESS SHARE MODE")
 	f.runCutover()
 	f.executeSQL(conn, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; "+incrementSQL, "COMMIT")

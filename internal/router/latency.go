@@ -7,8 +7,8 @@ import (
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/latency"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/latency"
 )
 
 const (
@@ -28,7 +28,7 @@ func (s *session) recordLatency(start time.Duration) {
 		s.latencies = s.router.latencies.GetCounter(cell)
 	}
 	class := latency.ClassStatement
-	if s.round.mayCommit && s.transaction.timing.hasWrite {
+	if s.requestAttempt.mayCommit && s.transaction.timing.hasWrite {
 		class = latency.ClassCommit
 	}
 	s.latencies.Record(class, time.Since(processStart)-start)
@@ -40,7 +40,7 @@ func (r *Router) reportLatencies(ctx context.Context) {
 	var observedCells []string
 	for pg.Sleep(ctx, interval) == nil {
 		callContext, cancel := context.WithTimeout(ctx, latency.ReportTimeout)
-		response, err := r.client.Routes.ReportLatency(callContext, &cellshiftv1.ReportLatencyRequest{Router: name, Cells: r.latencies.TakeReport(observedCells, time.Now())})
+		response, err := r.client.Reports.ReportLatency(callContext, &cellshiftv1.ReportLatencyRequest{Router: name, Cells: r.latencies.TakeReport(observedCells, time.Now())})
 		cancel()
 		if err != nil {
 			slog.Debug("latency was not reported", "error", err)

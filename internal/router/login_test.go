@@ -211,9 +211,10 @@ func TestLimits(t *testing.T) {
 	f.requireCell(0, conns[1])
 }
 
-func TestShutdownLetsStatementsFinish(t *testing.T) {
+func TestShutdownLetsTransactionsFinish(t *testing.T) {
 	f := newFixture(t)
-	idle := f.connectClient("app@1")
+	idle, open := f.connectClient("app@1"), f.connectClient("app@1")
+	f.executeSQL(open, "BEGIN", "INSERT INTO item VALUES ('1', 2)")
 	f.executeSQL(f.admins[0], "SELECT pg_advisory_lock(1)")
 	result := f.startSQL(f.connectClient("app@1"), "SELECT pg_advisory_xact_lock(1); "+incrementSQL)
 	f.waitForActivity(0, "wait_event = 'advisory'")
@@ -221,7 +222,9 @@ func TestShutdownLetsStatementsFinish(t *testing.T) {
 	f.requireCode(pgerrcode.AdminShutdown, idle.PgConn().WaitForNotification(f.ctx))
 	f.executeSQL(f.admins[0], "SELECT pg_advisory_unlock(1)")
 	require.NoError(t, <-result)
-	require.Equal(t, "1", f.queryText(f.admins[0], counterSQL))
+	f.executeSQL(open, incrementSQL, "COMMIT")
+	f.requireCode(pgerrcode.AdminShutdown, open.PgConn().WaitForNotification(f.ctx))
+	require.Equal(t, "2", f.queryText(f.admins[0], counterSQL))
 }
 
 func TestCancelSecretHasTheSizeOfTheProtocolVersion(t *testing.T) {

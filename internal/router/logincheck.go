@@ -97,7 +97,7 @@ func (c *loginChecker) reportResults(ctx context.Context) error {
 			request.Results = append(request.Results, result)
 		}
 	}
-	_, err := c.router.client.Routes.ReportLogins(ctx, request)
+	_, err := c.router.client.Reports.ReportLogins(ctx, request)
 	return err
 }
 

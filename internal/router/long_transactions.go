@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 const (
@@ -101,27 +101,27 @@ type transactionTiming struct {
 	session                   sessionSamples
 }
 
-// holdLongTransaction keeps a transaction that is expected to be a long writer from starting while
+// delayLongTransaction keeps a transaction that is expected to be a long writer from starting while
 // the mover asks for that. Otherwise it adds the statement to the transaction's timing.
-func (a *attacher) holdLongTransaction(info *sqlscan.Statement, sql string) error {
+func (a *attacher) delayLongTransaction(info *sqlscan.Statement, sql string) error {
 	t := &a.transaction
 	if t.tenant == nil || t.isReadOnly || !info.Kind.AccessesData() || info.Flags.Has(sqlscan.FlagEndsPrepared) {
 		return nil
 	}
 	t.timing.hasWrite = t.timing.hasWrite || info.Kind != sqlscan.KindSelect
-	if t.isStarted || t.timing.hasAccessedData {
+	if t.isStarted() || t.timing.hasAccessedData {
 		return nil
 	}
 	route := t.tenant.GetRoute()
 	if route.NextCell != "" {
 		t.timing.class = a.classifyTransaction(sql)
-		if a.round.isReplayable && !a.wait.hasFailed() && a.wait.getLongHoldDuration(route) > 0 && a.router.classes.isExpectedLong(t.timing.class, t.timing.session) {
+		if a.requestAttempt.isReplayable() && !a.wait.hasFailed() && a.wait.getLongDelayDuration(route) > 0 && a.router.classes.isExpectedLong(t.timing.class, t.timing.session) {
 			return a.scheduleRetry(retry{reason: retryHeldAsLong, route: route, cell: route.Cell, tenant: t.tenant})
 		}
 	}
 	t.timing.hasAccessedData = true
 	// A small tenant's move is too short to learn from, so explicit transactions are always timed.
-	if route.NextCell != "" || t.isExplicit {
+	if route.NextCell != "" || t.isExplicit() {
 		t.timing.start = time.Now()
 	}
 	return nil

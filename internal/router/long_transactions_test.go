@@ -11,12 +11,11 @@ import (
 	"github.com/cellshift/cellshift/internal/router"
 )
 
-// publishHold gives the router time to receive the route.
-func (f *fixture) publishHold(id string, duration time.Duration) {
+// publishDelay gives the router time to receive the route.
+func (f *fixture) publishDelay(id string, duration time.Duration) {
 	f.authority.publishRoute(&cellshiftv1.Route{
 		Tenant: "1", Cell: "cell-1", Epoch: 1, NextCell: "cell-2", LongTransactionHold: &cellshiftv1.LongTransactionHold{Id: id, DurationMs: duration.Milliseconds()},
 	})
-	time.Sleep(300 * time.Millisecond)
 }
 
 func formatSlowIncrement(seconds float64) string {
@@ -26,14 +25,14 @@ func formatSlowIncrement(seconds float64) string {
 func TestOnlyLongWritersAreHeldUntilTheCutover(t *testing.T) {
 	f := newFixture(t, func(config *router.Config) { config.BufferTimeout = time.Hour })
 	f.beginMove()
-	f.publishHold("none", 0)
+	f.publishDelay("none", 0)
 	other := f.connectClient("app@1")
 	const slowRead = "SELECT pg_sleep(0.2)"
 	for range 3 {
 		f.executeSQL(f.connectClient("app@1"), formatSlowIncrement(0.2))
 		f.executeSQL(other, "BEGIN", slowRead, "COMMIT")
 	}
-	f.publishHold("first", time.Hour)
+	f.publishDelay("first", time.Hour)
 
 	// The class ignores the session and the literals.
 	held := f.startSQL(f.connectClient("app@1"), formatSlowIncrement(0.01))
@@ -48,13 +47,13 @@ func TestOnlyLongWritersAreHeldUntilTheCutover(t *testing.T) {
 func TestHoldEndsWithoutAnError(t *testing.T) {
 	f := newFixture(t, func(config *router.Config) { config.BufferTimeout = 2 * time.Second })
 	f.beginMove()
-	f.publishHold("none", 0)
+	f.publishDelay("none", 0)
 	worker := f.connectClient("app@1")
 	f.executeSQL(worker, formatSlowIncrement(0.4))
 	// The first hold ends by its duration, and the second by the request's timeout.
 	for _, duration := range []time.Duration{time.Second, time.Hour} {
 		start := time.Now()
-		f.publishHold(duration.String(), duration)
+		f.publishDelay(duration.String(), duration)
 		f.executeSQL(worker, "BEGIN", formatSlowIncrement(0.4), "COMMIT")
 		require.Greater(t, time.Since(start), time.Second)
 	}
@@ -67,11 +66,11 @@ func TestWorkerIsHeldWhateverItsQueryAndDoesNotMarkThatQuery(t *testing.T) {
 	// The router learns this before the move.
 	f.executeSQL(worker, "BEGIN", formatSlowIncrement(0.4), "COMMIT")
 	f.beginMove()
-	f.publishHold("none", 0)
+	f.publishDelay("none", 0)
 	for range 3 {
 		f.executeSQL(worker, "BEGIN", incrementSQL, "SELECT pg_sleep(0.4)", "COMMIT")
 	}
-	f.publishHold("first", time.Hour)
+	f.publishDelay("first", time.Hour)
 	held := f.startSQL(worker, incrementSQL+" AND true")
 	f.executeSQL(f.connectClient("app@1"), "BEGIN", incrementSQL, "COMMIT")
 	f.requireWaiting(held)

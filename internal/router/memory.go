@@ -13,7 +13,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/router/routes"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 const (
@@ -31,7 +31,7 @@ type memoryBudget struct {
 	timeout time.Duration
 	// shareSize is the most that one tenant reserves, and shares has the semaphore of each tenant that has done so.
 	shareSize int64
-	shares    sync.Map
+	quotas    sync.Map
 	// statementsSize is the sum of the accounts' statementsSize. It has a limit of its own, because waiting would not free it.
 	statementsSize atomic.Int64
 }
@@ -41,11 +41,11 @@ type memoryAccount struct {
 	budget *memoryBudget
 	// wait is the session's.
 	wait *waitState
-	// shutdown ends a wait for memory.
-	shutdown context.Context
+	// lifetime ends a wait for memory.
+	lifetime context.Context
 	// reservedSize has been acquired from both budget.total and share. It is zero between requests.
 	reservedSize int64
-	share        *semaphore.Weighted
+	quota        *semaphore.Weighted
 	// statementsSize is included in that of budget.
 	statementsSize int
 }
@@ -68,8 +68,8 @@ func (m *memoryAccount) selectShare(tenant *routes.Tenant) {
 	if tenant != nil {
 		key = tenant.Key
 	}
-	share, _ := m.budget.shares.LoadOrStore(key, semaphore.NewWeighted(m.budget.shareSize))
-	m.share = share.(*semaphore.Weighted)
+	quota, _ := m.budget.quotas.LoadOrStore(key, semaphore.NewWeighted(m.budget.shareSize))
+	m.quota = quota.(*semaphore.Weighted)
 }
 
 // tryReserveMemory extends the session's reservation to cover size bytes of messages, if that needs no wait.
@@ -79,11 +79,11 @@ func (m *memoryAccount) tryReserveMemory(tenant *routes.Tenant, size int) bool {
 		return true
 	}
 	m.selectShare(tenant)
-	if !m.share.TryAcquire(missing) {
+	if !m.quota.TryAcquire(missing) {
 		return false
 	}
 	if !m.budget.total.TryAcquire(missing) {
-		m.share.Release(missing)
+		m.quota.Release(missing)
 		return false
 	}
 	m.reservedSize += missing
@@ -96,7 +96,7 @@ func (m *memoryAccount) reserveMemory(tenant *routes.Tenant, size int) error {
 		return nil
 	}
 	defer m.wait.recordWait(time.Now())
-	return m.acquireMemory(m.shutdown, tenant, size)
+	return m.acquireMemory(m.lifetime, tenant, size)
 }
 
 // reserveRequestMemory is reserveMemory for a message that has not run, which can therefore also fail with errBufferTimeout.
@@ -105,7 +105,7 @@ func (m *memoryAccount) reserveRequestMemory(tenant *routes.Tenant, size int) er
 		return nil
 	}
 	defer m.wait.recordWait(time.Now())
-	ctx, stop := m.wait.withCutoverDeadline(m.shutdown, tenant)
+	ctx, stop := m.wait.withCutoverDeadline(m.lifetime, tenant)
 	defer stop()
 	return m.acquireMemory(ctx, tenant, size)
 }
@@ -116,12 +116,12 @@ func (m *memoryAccount) acquireMemory(ctx context.Context, tenant *routes.Tenant
 	ctx, cancel := context.WithTimeout(ctx, m.budget.timeout)
 	defer cancel()
 	reservation := m.getReservation(size)
-	if m.share.Acquire(ctx, reservation) == nil {
+	if m.quota.Acquire(ctx, reservation) == nil {
 		if m.budget.total.Acquire(ctx, reservation) == nil {
 			m.reservedSize = reservation
 			return nil
 		}
-		m.share.Release(reservation)
+		m.quota.Release(reservation)
 	}
 	if errors.Is(context.Cause(ctx), errBufferTimeout) {
 		return errBufferTimeout
@@ -132,7 +132,7 @@ func (m *memoryAccount) acquireMemory(ctx context.Context, tenant *routes.Tenant
 func (m *memoryAccount) releaseMemory() {
 	if m.reservedSize > 0 {
 		m.budget.total.Release(m.reservedSize)
-		m.share.Release(m.reservedSize)
+		m.quota.Release(m.reservedSize)
 		m.reservedSize = 0
 	}
 }

@@ -18,6 +18,7 @@ var (
 	bufferTimeouts         = newCounter("buffer_timeouts_total", "Requests that failed after waiting for the buffer timeout.")
 	refusedRequests        = newCounter("refused_requests_total", "Refusals by the fence that reached a client, because the request could not be replayed.")
 	replayedTransactions   = newCounter("replayed_transactions_total", "Open transactions that continued on the new owner after a cutover.")
+	writeDelaySeconds      = newCounter("write_delay_seconds_total", "Time by which the back-pressure of moves has delayed transactions.")
 	vanishedClients        = newCounter("vanished_clients_total", "Clients that disconnected while a request was running or waiting.")
 	unknownOutcomes        = newCounter("unknown_outcomes_total", "Backend connections lost while a commit was possible.")
 	authenticationFailures = newCounter("authentication_failures_total", "Logins with a wrong user or password.")

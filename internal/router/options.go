@@ -7,13 +7,21 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // cellPrefix follows the @ of a database name that selects a cell instead of a tenant.
 const cellPrefix = "cell:"
+
+// sessionTenantOption lets a client name its tenant for the session. A pooler in front of the router would pass that tenant
+// to its next client, and cannot be told from a client, except that it does not forward startup options.
+const sessionTenantOption = "cellshift.session_tenant"
+
+// pinnedLoginOption gives a session one backend for its whole life, so that its login, pg_backend_pid() and its notifications have one process ID.
+// It is off by default, because each such session holds a connection of the cell and ends at its tenant's move: see journal/bugs/own-notification-process-id.md.
+const pinnedLoginOption = "cellshift.pinned_login"
 
 var encodedCellPrefixPattern = regexp.MustCompile(`^cell%3[Aa]`)
 
@@ -22,6 +30,8 @@ type startupOptions struct {
 	tenantKey string
 	cell      domain.CellName
 	settings  map[string]string
+	// These are the values of sessionTenantOption and pinnedLoginOption.
+	allowsSessionTenant, isPinnedLogin bool
 }
 
 func parseStartupParameters(parameters map[string]string) (startupOptions, error) {
@@ -33,7 +43,10 @@ func parseStartupParameters(parameters map[string]string) (startupOptions, error
 		return startupOptions{}, newFatalError(pgerrcode.FeatureNotSupported, "the router does not support replication connections")
 	}
 	maps.Copy(settings, parameters)
-	options := startupOptions{tenantKey: settings[sqlscan.TenantSetting], settings: settings}
+	options := startupOptions{
+		tenantKey: settings[sqlscan.TenantSetting], settings: settings,
+		allowsSessionTenant: sqlscan.IsTrue(settings[sessionTenantOption]), isPinnedLogin: sqlscan.IsTrue(settings[pinnedLoginOption]),
+	}
 	suffix, hasSuffix := cutDatabaseName(parameters["database"])
 	switch cell, isCell := strings.CutPrefix(suffix, cellPrefix); {
 	case isCell && cell != "":
@@ -47,7 +60,7 @@ func parseStartupParameters(parameters map[string]string) (startupOptions, error
 		return startupOptions{}, newFatalError(pgerrcode.InvalidParameterValue, "this command of `cellshift migrate` has connected to a router, "+
 			"which would send every run to the same cell: connect with PGHOST, PGPORT and PGDATABASE, or with DATABASE_URL")
 	}
-	for _, name := range []string{"user", "database", "options", "replication", sqlscan.TenantSetting} {
+	for _, name := range []string{"user", "database", "options", "replication", sqlscan.TenantSetting, sessionTenantOption, pinnedLoginOption} {
 		delete(settings, name)
 	}
 	return options, nil

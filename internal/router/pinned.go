@@ -66,9 +66,11 @@ func (k *stateKeeper) relayNotification() error {
 	case message.GetType() == wire.ParameterStatus:
 		k.backend.RecordParameter(message)
 	default:
-		k.translateNotifications(message)
-		if _, err := k.client.Write(message); err != nil {
+		if _, err := k.client.Write(k.appendNotifications(nil, message)); err != nil {
 			return err
+		}
+		if k.processIDs.hasWithheldNotification() {
+			return newProcessIDError()
 		}
 	}
 	return k.checkPinnedRoute()

@@ -44,14 +44,28 @@ func TestMoveDoesNotCancelAPinnedSessionsWaitForAStandby(t *testing.T) {
 	require.Equal(t, strconv.Itoa(commitCount), f.queryText(f.admins[0], "SELECT n FROM item WHERE org_id = '2'"))
 }
 
-func TestLostSeedFailsOneCallOfRandom(t *testing.T) {
+func TestStateThatTheServerDoesNotShowPinsItsSession(t *testing.T) {
 	f := newFixture(t, withPoolSize(1, 1))
+	pgtest.Exec(t, f.cells[0].AppDSN, `CREATE TABLE preference AS SELECT 'shop.currency' AS name;
+		CREATE FUNCTION assign(name text) RETURNS text LANGUAGE sql AS $$ SELECT set_config($1, 'EUR', false) $$;
+		CREATE FUNCTION load_dynamically() RETURNS void LANGUAGE plpgsql AS $$ DECLARE name text;
+			BEGIN EXECUTE 'SELECT name FROM preference' INTO name; PERFORM set_config(name, 'EUR', false); END $$;
+		CREATE FUNCTION get_name() RETURNS text LANGUAGE sql AS 'SELECT name FROM preference';
+		CREATE FUNCTION load_preference() RETURNS text LANGUAGE sql AS 'SELECT assign(name) FROM preference'`)
 	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
-	f.executeSQL(conn, "SELECT setseed(0.5)", "SELECT random()")
-	f.executeSQL(other, "SELECT 1")
-	f.executeSQL(conn, "SELECT 1 AS random")
-	f.requireCode(pgerrcode.ObjectNotInPrerequisiteState, f.trySQL(conn, "SELECT random()"))
-	f.executeSQL(conn, "SELECT random()", "BEGIN", "SELECT setseed(0.5)", "SELECT random()", "COMMIT")
-	f.executeSQL(other, "SELECT 1")
-	f.executeSQL(conn, "SELECT random()")
+	const seedSQL, showSQL = "SELECT setseed(0.5), random()", "SELECT current_setting('shop.' || 'currency')"
+	for _, testCase := range []struct{ sql, readSQL, expected string }{
+		{seedSQL, "SELECT random()", f.queryText(f.admins[0], seedSQL+"; SELECT random()")},
+		{"SELECT load_preference()", showSQL, "EUR"},
+		{"SELECT load_dynamically()", showSQL, "EUR"},
+		{"SELECT assign(get_name())", showSQL, "EUR"},
+		{"SELECT assign(name) FROM preference", showSQL, "EUR"},
+	} {
+		f.executeSQL(conn, testCase.sql)
+		result := f.startSQL(other, "SELECT 1")
+		f.requireWaiting(result)
+		require.Equal(t, testCase.expected, f.queryText(conn, testCase.readSQL), testCase.sql)
+		f.executeSQL(conn, "DISCARD ALL")
+		require.NoError(t, <-result)
+	}
 }

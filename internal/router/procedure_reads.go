@@ -6,52 +6,53 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
-
-// waitForGlobalReads withholds a response that can have global rows which the tenant's next owner lacks.
-func (e *exchange) waitForGlobalReads() error {
-	if e.backend.MayHaveProcedureLock() && e.backend.Status == wire.StatusIdle {
-		return e.waitForProcedureReads()
-	}
-	return e.waitForReadsAcrossCutover()
-}
 
 // waitForProcedureReads precedes the response to a procedure. One that has outlasted its tenant's seal can have read global rows that
 // the next owner lacks. It can also have committed, so it is not refused: the response waits until that owner has those rows.
+// If it can have notified, the client gets an error, because the listeners have moved.
 func (e *exchange) waitForProcedureReads() error {
 	t := &e.transaction
-	if t.tenant == nil || !e.group.Catalog.HasGlobalTables() {
+	mayHaveNotified := t.isStandalone && t.effects.Has(sqlscan.FlagNotifies) && e.requestAttempt.failure == nil
+	if !e.backend.MayHaveProcedureLock() || e.backend.Status != wire.StatusIdle || t.tenant == nil || !mayHaveNotified && !e.group.Catalog.HasGlobalTables() {
 		return nil
 	}
 	// The release of the procedure's lock reports a lost connection.
-	_, err := e.backend.Query(pool.ReadCommittedSQL + t.formatTenantSQL("SELECT cellshift.check_owner(@key@)"))
-	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
-	if !isServerError {
-		return nil
+	refusal, _ := e.findLateRefusal()
+	if refusal != nil && mayHaveNotified {
+		e.client.Output = wire.AppendError(e.client.Output, newLateCutoverError())
 	}
-	refusal, isRefusal := fence.ParseRefusal(serverError)
-	if !isRefusal || refusal.Owner == "" {
+	if refusal == nil || refusal.Owner == "" || !e.group.Catalog.HasGlobalTables() {
 		return nil
 	}
 	return e.waitForOwnerGlobalTables(refusal.Owner)
 }
 
-// waitForReadsAcrossCutover precedes the response to a request that has passed its guard, and has then outlasted a whole cutover.
-// Its first statement can have taken its snapshot after the seal, as after a wait for a lock, and no check follows that statement.
-func (e *exchange) waitForReadsAcrossCutover() error {
-	tenant, hasResults := e.transaction.tenant, e.round.hasPassedGuard && e.round.hasDataStatement && e.round.failure == nil
-	if tenant == nil || !hasResults || e.standby != nil {
-		return nil
+func newLateCutoverError() *pgconn.PgError {
+	refusedRequests.Inc()
+	failure := newError(pgerrcode.ObjectNotInPrerequisiteState, "a cutover began during this request, which has run to its end on the previous cell")
+	failure.Detail = "Its notifications can have reached no listener, and the position of a sequence that it has read can be wrong. Its writes have been applied."
+	return failure
+}
+
+// findLateRefusal asks the cell of a synchronized backend whether it still owns the tenant. It returns nil if so. It affects no open transaction.
+func (e *exchange) findLateRefusal() (*fence.Refusal, error) {
+	query := e.backend.Query
+	if e.backend.Status != wire.StatusIdle {
+		query = e.group.QueryPrimary
 	}
-	route, cell := tenant.GetRoute(), e.group.Address.Name
-	if route.Cell == cell || route.GetMinimumEpoch(cell) <= e.round.checkedEpoch || tenant != e.round.checkedTenant || !e.group.Catalog.HasGlobalTables() {
-		return nil
+	_, err := query(pool.ReadCommittedSQL + e.transaction.formatTenantSQL(checkOwnerSQL))
+	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
+		if refusal, isRefusal := fence.ParseRefusal(serverError); isRefusal {
+			return &refusal, nil
+		}
 	}
-	return e.waitForOwnerGlobalTables(route.Cell)
+	return nil, err
 }
 
 // waitForOwnerGlobalTables returns a fatal error unless the global tables of owner become current.

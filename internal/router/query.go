@@ -2,9 +2,10 @@ package router
 
 import (
 	"encoding/binary"
+	"slices"
 
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // textResultArguments are those of a Bind without parameters whose results are text.
@@ -44,9 +45,8 @@ func (tr *translator) sendQuery(message wire.Message) error {
 	}
 	statements := tr.scanStatements(sql)
 	info := &statements[0]
-	isAutocommit := !tr.transaction.isExplicit && info.Kind.AccessesData() && info.Kind != sqlscan.KindStandalone
+	isAutocommit := !tr.transaction.isExplicit() && info.Kind.AccessesData() && info.Kind != sqlscan.KindStandalone
 	if len(statements) > 1 || isAutocommit && (info.Kind == sqlscan.KindCopyIn || sqlscan.IsFetch(sql)) {
-		// These differ in the extended protocol, so their guard is in the text.
 		return tr.sendScript(sql, statements)
 	}
 	if isAutocommit {
@@ -74,19 +74,18 @@ func (tr *translator) sendQuery(message wire.Message) error {
 // On PostgreSQL 18, neither a Query with one statement nor a Sync after it commits the transaction that an Execute has begun.
 // On earlier versions it commits before any follow-up. So the statement uses the extended protocol if the router executes one of its own.
 func (tr *translator) sendAutocommitQuery(message wire.Message, sql string, statements []sqlscan.Statement) error {
-	if err := tr.admitScript(sql, statements); err != nil {
+	if err := tr.checkScript(sql, statements); err != nil {
 		return err
 	}
 	info, pendingCount := &statements[0], len(tr.pending)
 	_, isBinaryCopy := tr.findBinaryCopy(info, sql)
-	if !isBinaryCopy && tr.mayReturnRowsOfRule(info) {
-		tr.sendAdmittedScript(sql, statements)
-		return nil
+	if !isBinaryCopy && tr.needsSimpleProtocol(info, sql) {
+		return tr.sendCheckedScript(sql, statements)
 	}
 	if err := tr.guard.guardStatement(info, sql, false); err != nil {
 		return err
 	}
-	isGuardExecuted := tr.transaction.tenant != nil && (len(tr.pending) == pendingCount || tr.pending[len(tr.pending)-1].source != originBoundGuard)
+	isGuardExecuted := tr.guard.needsRestriction() || tr.transaction.tenant != nil && (len(tr.pending) == pendingCount || tr.pending[len(tr.pending)-1].source != originBoundGuard)
 	tr.recordProgress(info, sql)
 	tr.backend.Unnamed = nil
 	followUps := tr.listFollowUps(info, sql)
@@ -107,17 +106,22 @@ func (tr *translator) sendAutocommitQuery(message wire.Message, sql string, stat
 	return nil
 }
 
-// mayReturnRowsOfRule reports whether a rule, such as that of pg_settings, can add a SELECT to info. The extended protocol drops its rows.
-func (tr *translator) mayReturnRowsOfRule(info *sqlscan.Statement) bool {
-	mayWrite := info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagWrites)
-	return mayWrite && (info.Flags.Has(sqlscan.FlagChangesSettings) || tr.group.Catalog.HasWriteRule())
+// needsSimpleProtocol reports whether the extended protocol can change what info does. It drops the rows of a SELECT that a rule adds,
+// such as that of pg_settings, and runs deferred triggers without a current_query().
+func (tr *translator) needsSimpleProtocol(info *sqlscan.Statement, sql string) bool {
+	catalog := &tr.group.Catalog
+	if info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagWrites) {
+		return info.Flags.Has(sqlscan.FlagChangesSettings) || catalog.HasRuleOrDeferrableTrigger()
+	}
+	return catalog.HasRuleOrDeferrableTrigger() &&
+		slices.ContainsFunc(sqlscan.ListCalledFunctions(tr.settings.maskText(sql), tr.settings.parameters.HasBackslashEscapes), catalog.HasFunction)
 }
 
 func (tr *translator) forwardQuery(message wire.Message, info *sqlscan.Statement, sql string) error {
-	if err := tr.admitStatement(info, sql); err != nil {
+	if err := tr.attachForStatement(info, sql); err != nil {
 		return err
 	}
-	if err := tr.admitCalls(info, sql, nil); err != nil {
+	if err := tr.checkCalls(info, sql, nil); err != nil {
 		return err
 	}
 	if err := tr.checkCancellation(info.Kind); err != nil {
@@ -144,10 +148,16 @@ func (tr *translator) forwardStatement(message wire.Message, info *sqlscan.State
 
 func classifyFunctionCall(message wire.Message) *sqlscan.Statement {
 	const currvalOID, lastvalOID = 1575, 2559
+	// These delimit pg_advisory_lock and its variants.
+	const firstSessionLockOID, lastSessionLockOID = 2880, 2892
 	info := &sqlscan.Statement{Kind: sqlscan.KindStandalone}
 	if body := message.GetBody(); len(body) >= 4 {
-		if oid := binary.BigEndian.Uint32(body); oid == currvalOID || oid == lastvalOID || oid >= wire.FirstUserOID {
+		oid := binary.BigEndian.Uint32(body)
+		if oid == currvalOID || oid == lastvalOID || oid >= wire.FirstUserOID {
 			info.Flags = sqlscan.FlagReadsSequenceState
+		}
+		if oid >= firstSessionLockOID && oid <= lastSessionLockOID || oid >= wire.FirstUserOID {
+			info.Flags |= sqlscan.FlagTakesSessionLock
 		}
 	}
 	return info

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/router/routes"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 	maxHistoryDuration = time.Second
 
 	// unrepeatableEffects are not undone by a rollback.
-	unrepeatableEffects = sqlscan.FlagMayPin | sqlscan.FlagDeallocatesAll | sqlscan.FlagHidesSettingName
+	unrepeatableEffects = sqlscan.FlagMayPin | sqlscan.FlagDeallocatesAll | unreadableEffects
 )
 
 var (
@@ -62,8 +62,8 @@ func (s *session) startRecording() {
 	t := &s.transaction
 	if s.history == nil {
 		// Until its first query, a transaction can name another tenant.
-		keepsResidentTenant := !t.isExplicit && t.tenant != nil && t.tenant == s.tenants.startupTenant && t.tenant.GetRoute().NextCell == ""
-		if keepsResidentTenant || t.isStarted || !t.isExplicit && len(t.prelude) > 0 || s.backend != nil && !s.isSynchronized {
+		keepsResidentTenant := !t.isExplicit() && t.tenant != nil && t.tenant == s.tenants.startupTenant && t.tenant.GetRoute().NextCell == ""
+		if keepsResidentTenant || t.isStarted() || !t.isExplicit() && len(t.prelude) > 0 || s.backend != nil && !s.isSynchronized {
 			return
 		}
 		s.history = &history{start: *t}
@@ -94,15 +94,15 @@ func (s *session) finishRecording() {
 	h.duration += time.Since(h.requestStart)
 	h.observeRoute(t.tenant)
 	// A replay could reach a COMMIT that an error has skipped. After an error, the rest of a request need not even be translated.
-	mayEndTransaction := s.round.hasTransactionEnd || s.round.mayCommit || s.round.failure != nil
-	if !t.isExplicit || t.isStarted && !h.isMoving || !s.round.isComplete || mayEndTransaction || s.isPinned || t.effects.Has(unrepeatableEffects|sqlscan.FlagNotifies) ||
+	mayEndTransaction := s.requestAttempt.hasTransactionEnd || s.requestAttempt.mayCommit || s.requestAttempt.failure != nil
+	if !t.isExplicit() || t.isStarted() && !h.isMoving || !s.requestAttempt.isComplete || mayEndTransaction || s.isPinned || t.effects.Has(unrepeatableEffects|sqlscan.FlagNotifies) ||
 		h.hasWritten || h.changesIDs || h.size > maxHistorySize || h.duration > maxHistoryDuration {
 		s.history = nil
 		return
 	}
 	recorded := recordedRequest{request: s.request, changes: slices.Clone(s.undoLog), results: h.results.Sum64()}
 	recorded.frames = slices.Clone(recorded.frames)
-	h.requests, h.hasStarted = append(h.requests, recorded), t.isStarted
+	h.requests, h.hasStarted = append(h.requests, recorded), t.isStarted()
 }
 
 // recordOutput hashes the results in output. Descriptions are left out, because they hold the OIDs of one cell's tables.
@@ -130,14 +130,14 @@ func (e *exchange) isReplaying() bool { return e.history != nil && e.history.isR
 // canReplayTransaction reports whether the request has failed only because the tenant has left, and the client does not know yet.
 func (s *session) canReplayTransaction() bool {
 	h, t := s.history, &s.transaction
-	return h != nil && len(h.requests) > 0 && !h.hasSentOutput && s.round.hasTenantLeft && s.round.isComplete && !s.round.hasCommitted &&
-		t.isFailed && !t.isCommitFailed && !t.effects.Has(unrepeatableEffects) && (s.round.isRepeatable || !h.hasStarted)
+	return h != nil && len(h.requests) > 0 && !h.hasSentOutput && s.requestAttempt.hasTenantLeft && s.requestAttempt.isComplete && !s.requestAttempt.hasCommitted() &&
+		t.isFailed() && !t.isCommitFailed && !t.effects.Has(unrepeatableEffects) && (s.requestAttempt.isRepeatable || !h.hasStarted)
 }
 
 // replayTransaction repeats the history and then the request. If a result differs, it leaves the request's failure as it was.
 func (s *session) replayTransaction() error {
 	h := s.history
-	failed, failedRound, failedOutput := s.transaction, s.round, slices.Clone(s.client.Output)
+	failed, failedAttempt, failedOutput := s.transaction, s.requestAttempt, slices.Clone(s.client.Output)
 	failedStatements := s.statements
 	failedStatements.named = maps.Clone(failedStatements.named)
 	current := s.request
@@ -162,8 +162,8 @@ func (s *session) replayTransaction() error {
 	s.state.abandonBackend()
 	s.portals.removeAll()
 	// Without its prelude, the transaction accepts only a rollback as a whole.
-	failed.prelude, failed.replayFailure = nil, failedRound.failure
-	s.transaction, s.round, s.statements, s.client.Output = failed, failedRound, failedStatements, append(s.client.Output[:0], failedOutput...)
+	failed.prelude, failed.replayFailure = nil, failedAttempt.failure
+	s.transaction, s.requestAttempt, s.statements, s.client.Output = failed, failedAttempt, failedStatements, append(s.client.Output[:0], failedOutput...)
 	return nil
 }
 
@@ -177,25 +177,25 @@ func (s *session) repeatHistory() (isEqual bool, err error) {
 		if err := s.runWithRetries(s.translator.translateRequest); err != nil {
 			return false, err
 		}
-		if err := s.finishRound(); err != nil {
+		if err := s.finishAttempt(); err != nil {
 			return false, err
 		}
 		if h.results.Sum64() != recorded.results {
 			return false, nil
 		}
 	}
-	if !h.hasStarted || s.backend == nil || s.transaction.isFailed {
+	if !h.hasStarted || s.backend == nil || s.transaction.isFailed() {
 		// A rollback to a savepoint could keep a write that a failed transaction does not show.
 		return !h.hasStarted, nil
 	}
-	if !s.transaction.hasSnapshot {
+	if !s.transaction.hasSnapshot() {
 		// LOCK has the same effect on both cells, and the probe would take the snapshot too early.
 		return true, nil
 	}
-	s.round.isRepeatable = false
+	s.requestAttempt.isRepeatable = false
 	s.sendInternal(replayProbeStatement, noArguments, originReplayProbe)
 	if err := ignoreInterruption(s.receiveResponses()); err != nil {
 		return false, s.handleLostBackend(err)
 	}
-	return s.round.isRepeatable, nil
+	return s.requestAttempt.isRepeatable, nil
 }

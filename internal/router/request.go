@@ -38,11 +38,13 @@ func (s *session) waitForRequest() error {
 		switch {
 		case s.cancel.hasClientVanished.Load():
 			return io.EOF
-		case s.client.shutdown.Err() != nil && !s.client.HasInput():
+		case s.router.shutdown.Err() != nil && !s.client.HasInput() && !s.transaction.isExplicit() && (s.backend == nil || s.isSynchronized):
 			return newShutdownError()
+		case s.processIDs.hasWithheldNotification():
+			return newProcessIDError()
 		case s.state.poolClient.HasLostState():
 			return newLostStateError()
-		case s.state.poolClient.IsRecalled() && !s.transaction.isExplicit:
+		case s.state.poolClient.IsRecalled() && !s.transaction.isExplicit():
 			if err := s.state.serveRecall(); err != nil {
 				return err
 			}
@@ -62,7 +64,7 @@ func (s *session) waitForRequest() error {
 // waitWhileIdle drops a large unnamed statement that has run, if the client stays idle.
 func (s *session) waitWhileIdle() error {
 	unnamed := s.statements.unnamed
-	if unnamed == nil || len(unnamed.SQL) <= maxIdleStatementSize || !unnamed.hasRun || s.transaction.isStarted {
+	if unnamed == nil || len(unnamed.SQL) <= maxIdleStatementSize || !unnamed.hasRun || s.transaction.isStarted() {
 		_, _, err := s.client.PeekHeader()
 		return err
 	}

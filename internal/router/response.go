@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
@@ -35,6 +35,7 @@ const (
 	originTenantCheck
 	originCopyDescription
 	originTypeCatalog
+	originSettingProbe
 	// originHandOver stands for all the statements of a hand-over.
 	originHandOver
 )
@@ -117,14 +118,13 @@ func (r responseReader) handleResponses() error {
 		case wire.ReadyForQuery:
 			r.backend.Status, r.isSynchronized, isLast = message[len(message)-1], true, true
 			r.transaction.recordStatus(r.backend.Status)
-			r.client.Output, r.round.deferredTag = append(r.client.Output, r.round.deferredTag...), nil
+			r.client.Output, r.requestAttempt.deferredTag = append(r.client.Output, r.requestAttempt.deferredTag...), nil
 		case wire.ParameterStatus:
 			r.backend.RecordParameter(message)
 		case wire.NoticeResponse:
 			err = r.handleNotice(current, message)
 		case wire.NotificationResponse:
-			r.translateNotifications(message)
-			r.client.Output = append(r.client.Output, message...)
+			r.client.Output = r.appendNotifications(r.client.Output, message)
 		case wire.CopyInResponse:
 			err = r.startCopy(message)
 		default:
@@ -178,7 +178,7 @@ func (r responseReader) readResponse(current *expectation) (wire.Message, error)
 // canStreamMessage reports whether the next message is a row that the client gets unchanged.
 func (r responseReader) canStreamMessage(current *expectation, messageType byte) bool {
 	return current.getOrigin() == originClient && !r.isReplaying() &&
-		(messageType == wire.DataRow && !r.getColumns(current).needsTranslation() || messageType == wire.CopyData && r.round.binaryCopy.structures == nil)
+		(messageType == wire.DataRow && !r.getColumns(current).needsTranslation() || messageType == wire.CopyData && r.requestAttempt.binaryCopy.structures == nil)
 }
 
 // handleResult reports whether message is the last response to current.
@@ -186,20 +186,23 @@ func (r responseReader) handleResult(current *expectation, message wire.Message)
 	source := current.getOrigin()
 	switch source {
 	case originCopyDescription:
-		r.round.binaryCopy.recordResponse(&r.types, message)
+		r.requestAttempt.binaryCopy.recordResponse(&r.types, message)
 	case originTypeCatalog:
 		r.recordUncommittedTypes(message)
 	default:
 	}
 	switch message.GetType() {
 	case wire.CopyData:
-		r.round.binaryCopy.translateData(&r.types, message)
+		r.requestAttempt.binaryCopy.translateData(&r.types, message)
 	case wire.DataRow:
 		if source == originGuard {
-			r.recordAdmission(message)
+			r.recordCachedOwnership(message)
+		}
+		if source == originSettingProbe {
+			r.requestAttempt.settingRows = append(r.requestAttempt.settingRows, message.DecodeRow())
 		}
 		if source == originClient && r.getColumns(current).needsTranslation() {
-			message = r.types.translateRow(r.round.columns, message)
+			message = r.types.translateRow(r.requestAttempt.columns, message)
 		}
 	case wire.ParameterDescription, wire.RowDescription, wire.NoData:
 		if message.GetType() == wire.RowDescription && (source == originClient || current.requestType == wire.Describe) {
@@ -216,10 +219,10 @@ func (r responseReader) handleResult(current *expectation, message wire.Message)
 		r.handleCompletion(source, message.GetBody())
 		if source == originClient && current.isLastStatementOfQuery() {
 			// The server sends that tag only after an implicit commit has succeeded.
-			r.round.deferredTag, source = slices.Clone(message), originRouter
+			r.requestAttempt.deferredTag, source = slices.Clone(message), originRouter
 		}
 		if current.script != nil {
-			current.script.completedCount++
+			current.script.recordCompletion(message.GetBody())
 		}
 		isLast = current.requestType == wire.Execute
 	case wire.ParseComplete, wire.BindComplete, wire.CloseComplete, wire.EmptyQueryResponse, wire.PortalSuspended:
@@ -247,18 +250,18 @@ func (r responseReader) recordColumns(current *expectation, description wire.Mes
 	case current.statement != nil:
 		current.statement.columns = r.types.findTranslatedColumns(description, current.statement.catalogQuery)
 	case current.script != nil:
-		r.round.columns = r.types.findTranslatedColumns(description, current.script.catalogQueries[current.script.completedCount])
+		r.requestAttempt.columns = r.types.findTranslatedColumns(description, current.script.catalogQueries[current.script.completedCount])
 	default:
-		r.round.columns = r.types.findTranslatedColumns(description, current.catalogQuery)
+		r.requestAttempt.columns = r.types.findTranslatedColumns(description, current.catalogQuery)
 	}
 }
 
 // getColumns returns those of the client's rows that answer current, or nil.
 func (r responseReader) getColumns(current *expectation) *resultColumns {
 	if current.statement != nil {
-		r.round.columns, current.statement = current.statement.columns.applyFormats(current.resultFormats), nil
+		r.requestAttempt.columns, current.statement = current.statement.columns.applyFormats(current.resultFormats), nil
 	}
-	return r.round.columns
+	return r.requestAttempt.columns
 }
 
 func (r responseReader) handleCompletion(source origin, tag []byte) {
@@ -266,21 +269,22 @@ func (r responseReader) handleCompletion(source origin, tag []byte) {
 	case originGuard:
 		r.recordGuardSuccess()
 	case originReplayProbe:
-		r.round.isRepeatable = string(tag) == "SELECT 1\x00"
+		r.requestAttempt.isRepeatable = string(tag) == "SELECT 1\x00"
 	case originClient:
-		r.round.hasCompletedStatement, r.types.hasReloaded, r.round.binaryCopy = true, false, binaryCopy{}
+		r.requestAttempt.hasCompletedStatement, r.types.hasReloaded, r.requestAttempt.binaryCopy = true, false, binaryCopy{}
 		switch string(tag) {
 		case "COMMIT\x00", "PREPARE TRANSACTION\x00":
-			r.round.hasCommitted, r.round.isReplayable = true, false
+			r.requestAttempt.replayState = replayCommitted
 			r.recordCommit()
 		case "ROLLBACK\x00":
 			// trackTenant has applied the rollback to pendingTenant, and later statements of the request can have changed that again.
-			r.transaction.isAborted, r.transaction.isFailed, r.transaction.isPendingTenantVoid = true, false, false
+			r.transaction.isAborted, r.transaction.isPendingTenantInvalid = true, false
+			r.transaction.recoverBlock()
 		case "DISCARD ALL\x00":
 			r.recordCommit()
 			fallthrough
 		case "DEALLOCATE ALL\x00":
-			r.round.isReplayable = false
+			r.requestAttempt.forbidReplay()
 			r.backend.ForgetAllPrepared()
 			r.statements.removeNamed()
 		}
@@ -295,14 +299,14 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 		return &backendError{cause: failure, isReported: true, precedesCommit: r.precedesCommit(current)}
 	}
 	r.relay.stopRelay()
-	r.round.deferredTag = nil
+	r.requestAttempt.deferredTag = nil
 	r.undoStatementChanges(current.undoLength)
 	if failure.Code == pgerrcode.InvalidSQLStatementName && strings.Contains(failure.Message, pool.StatementPrefix) {
 		// A function can have run DEALLOCATE ALL.
 		r.backend.ForgetAllPrepared()
 	}
 	if current.source == originBoundGuard {
-		r.backend.ForgetAdmission(r.transaction.tenant.Key)
+		r.backend.ForgetCachedOwnership(r.transaction.tenant.Key)
 	}
 	if fence.IsEscalated(failure) {
 		failure.Code = pgerrcode.SerializationFailure
@@ -310,48 +314,56 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 	}
 	refusal, isRefusal := fence.ParseRefusal(failure)
 	switch {
-	case current.source == originBoundGuard && failure.ConstraintName == fence.AdmissionConstraint && r.round.isReplayable:
-		r.round.retry = retry{reason: retryWithFullCheck}
+	case current.source == originBoundGuard && failure.ConstraintName == fence.OwnershipCacheConstraint && r.requestAttempt.isReplayable():
+		r.requestAttempt.retry = retry{reason: retryWithFullCheck}
 		return nil
 	case current.replacement != nil && (failure.Code == pgerrcode.SyntaxError || failure.Code == pgerrcode.InFailedSQLTransaction):
 		failure, message = current.replacement, wire.AppendError(nil, current.replacement)
 	case current.getOrigin() == originTenantCheck && failure.Code == pgerrcode.InvalidTextRepresentation && failure.Where == "":
 		failure = newComputedTenantError()
 		message = wire.AppendError(nil, failure)
-	case r.round.isReplayable && r.standby != nil && failure.Code != pgerrcode.QueryCanceled:
-		r.round.retry = retry{reason: retryOnPrimary}
+	case r.requestAttempt.isReplayable() && r.standby != nil && failure.Code != pgerrcode.QueryCanceled:
+		r.requestAttempt.retry = retry{reason: retryOnPrimary}
 		return nil
-	case r.round.isReplayable && !r.wait.needsNewBackend && isTempBuffersRefusal(failure):
-		r.round.retry = retry{reason: retryOnNewBackend}
+	case r.requestAttempt.isReplayable() && !r.wait.needsNewBackend && isTempBuffersRefusal(failure):
+		r.requestAttempt.retry = retry{reason: retryOnNewBackend}
 		return nil
-	case isRefusal && r.round.isReplayable && r.isWorthRetrying(refusal):
+	case refusal.IsTimeout && r.transaction.isOwnRefusal(refusal) && !r.requestAttempt.hasCommitted():
+		// No move has caused this refusal, so it is the unavailability of a cell.
+		if r.requestAttempt.isReplayable() {
+			r.requestAttempt.retry = retry{reason: retryUnavailable, route: r.route, cell: r.group.Address.Name, tenant: r.transaction.tenant, cause: failure}
+			return nil
+		}
+		failure = newError(pgerrcode.CannotConnectNow, "cell %q is unavailable; the statement was not applied: %s", r.group.Address.Name, failure.Message)
+		message = wire.AppendError(nil, failure)
+	case isRefusal && r.requestAttempt.isReplayable() && r.isWorthRetrying(refusal):
 		// A follow-up refuses only reads, which are repeated however long they ran.
 		if current.getOrigin() != originRouter && r.group.Catalog.HasGlobalTables() {
-			r.round.fenceWaitStart = r.round.attachTime
+			r.requestAttempt.fenceWaitStart = r.requestAttempt.attachTime
 		}
-		r.round.retry = retry{
+		r.requestAttempt.retry = retry{
 			reason: retryRefused, route: r.route, cell: r.group.Address.Name,
 			refusal: refusal, tenant: r.transaction.tenant, hasTenantLeft: r.hasTenantLeft(refusal),
 		}
 		return nil
-	case isRefusal && r.round.hasCommitted:
+	case isRefusal && r.requestAttempt.hasCommitted():
 		refusedRequests.Inc()
 		failure = addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "the request was interrupted by a cutover, and an earlier part of it may have committed"),
 			"Check what has been applied before running it again.")
 		message = wire.AppendError(nil, failure)
-	case r.isPinned && !r.round.hasCommitted && r.checkPinnedRoute() != nil:
+	case r.isPinned && !r.requestAttempt.hasCommitted() && r.checkPinnedRoute() != nil:
 		return newPinnedCutoverError()
 	case isRefusal:
-		r.round.hasTenantLeft = r.hasTenantLeft(refusal) || r.transaction.isOwnRefusal(refusal) && refusal.State == fence.StateStale
+		r.requestAttempt.hasTenantLeft = r.hasTenantLeft(refusal) || r.transaction.isOwnRefusal(refusal) && refusal.State == fence.StateStale
 		if r.isPinned && r.hasTenantLeft(refusal) {
 			return newPinnedCutoverError()
 		}
-		if !r.round.hasTenantLeft {
+		if !r.requestAttempt.hasTenantLeft {
 			refusedRequests.Inc()
 		}
-	case !r.round.hasCommitted && r.isCausedByCutover(failure):
-		if r.round.isReplayable {
-			r.round.retry = retry{reason: retryRefused, route: r.route, cell: r.group.Address.Name, tenant: r.transaction.tenant}
+	case !r.requestAttempt.hasCommitted() && r.isCausedByCutover(failure):
+		if r.requestAttempt.isReplayable() {
+			r.requestAttempt.retry = retry{reason: retryRefused, route: r.route, cell: r.group.Address.Name, tenant: r.transaction.tenant}
 			return nil
 		}
 		refusedRequests.Inc()
@@ -366,7 +378,9 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 		failure = newPartialCommitError(failure)
 		message = wire.AppendError(nil, failure)
 	}
-	r.transaction.isBeginFailed = r.transaction.isBeginFailed || current.source == originBegin
+	if current.source == originBegin {
+		r.transaction.blockState = blockUnbegun
+	}
 	r.transaction.isCommitFailed = current.getOrigin() == originCommitGuard && failure.Position == 0 // The server parses a whole script before it runs the guard.
 	r.recordFailure(failure)
 	r.client.Output = append(r.client.Output, message...)

@@ -5,8 +5,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
 
@@ -49,24 +49,27 @@ func (r *retry) isScheduled() bool { return r.reason != "" }
 func (s *session) runWithRetries(attempt func() error) error {
 	saved := s.transaction
 	s.undoLog = s.undoLog[:0]
-	defer func() { s.wait.finishWait(s.round.hasPassedGuard && s.round.failure == nil) }()
+	defer func() { s.wait.finishWait(s.requestAttempt.hasPassedGuard() && s.requestAttempt.failure == nil) }()
 	for {
-		s.round = round{isFirst: !saved.isStarted, isReplayable: !saved.isStarted && !s.isPinned, mayCommit: saved.isStarted && !saved.isExplicit}
+		s.requestAttempt = requestAttempt{isFirst: !saved.isStarted(), mayCommit: saved.isStarted() && !saved.isExplicit()}
+		if saved.isStarted() || s.isPinned {
+			s.requestAttempt.forbidReplay()
+		}
 		if err := ignoreInterruption(attempt()); err != nil {
 			if err = s.handleLostBackend(err); err != nil {
 				return err
 			}
 		}
-		if !s.round.retry.isScheduled() {
+		if !s.requestAttempt.retry.isScheduled() {
 			return nil
 		}
-		if start := s.round.fenceWaitStart; !start.IsZero() {
+		if start := s.requestAttempt.fenceWaitStart; !start.IsZero() {
 			s.wait.recordWait(start)
 		}
 		s.state.abandonBackend()
 		s.undoStatementChanges(0)
 		s.transaction, s.client.Output = saved, s.client.Output[:0]
-		s.wait.waitBeforeRetry(s.round.retry)
+		s.wait.waitBeforeRetry(s.requestAttempt.retry)
 	}
 }
 
@@ -76,23 +79,23 @@ func (s *session) handleLostBackend(err error) error {
 	if !ok {
 		return err
 	}
-	wasStandby := s.round.hasStandbyBarrier
-	endedBeforeGuard := lost.isReported && s.round.hasSentGuard && !s.round.hasPassedGuard
+	wasStandby := s.requestAttempt.hasStandbyBarrier
+	endedBeforeGuard := lost.isReported && s.requestAttempt.isGuardPending()
 	switch {
-	case (!s.round.isReplayable || !endedBeforeGuard) && s.isCancelledWriter(lost):
+	case (!s.requestAttempt.isReplayable() || !endedBeforeGuard) && s.isCancelledWriter(lost):
 		refusedRequests.Inc()
 		return newCancelledWriterError()
-	case errors.Is(lost.cause, errPinningTenantMoved) && !s.round.mayCommit:
+	case errors.Is(lost.cause, errPinningTenantMoved) && !s.requestAttempt.mayCommit:
 		return newPinnedCutoverError()
-	case s.round.isReplayable && wasStandby:
-		s.round.retry = retry{reason: retryOnPrimary}
-	case s.round.isReplayable && (!s.transaction.isStarted || endedBeforeGuard):
-		s.round.retry = retry{reason: retryUnavailable, route: s.route, cell: s.group.Address.Name, cause: lost.cause}
+	case s.requestAttempt.isReplayable() && wasStandby:
+		s.requestAttempt.retry = retry{reason: retryOnPrimary}
+	case s.requestAttempt.isReplayable() && (!s.transaction.isStarted() || endedBeforeGuard):
+		s.requestAttempt.retry = retry{reason: retryUnavailable, route: s.route, cell: s.group.Address.Name, cause: lost.cause}
 	default:
-		if s.round.mayCommit {
+		if s.requestAttempt.mayCommit {
 			unknownOutcomes.Inc()
 		}
-		return newLostBackendError(lost.cause, s.round.mayCommit)
+		return newLostBackendError(lost.cause, s.requestAttempt.mayCommit)
 	}
 	return nil
 }
@@ -102,10 +105,10 @@ func (e *exchange) scheduleRetry(next retry) error {
 	if err := e.receiveResponses(); err != nil {
 		return err
 	}
-	if !e.round.isReplayable {
+	if !e.requestAttempt.isReplayable() {
 		return e.failStatement(newError(pgerrcode.CannotConnectNow, "cell %q is unavailable; the statement was not run", next.cell))
 	}
-	e.round.retry = next
+	e.requestAttempt.retry = next
 	return errInterrupted
 }
 

@@ -1,11 +1,3 @@
-// Package router is a PostgreSQL proxy that sends each transaction to the cell that
-// owns its tenant, over pooled connections, and hides cutovers from clients.
-//
-// One goroutine serves a client. It reads a request (the messages up to Sync, Flush or
-// Query), translates it for a backend with the read guard in front, and buffers the
-// responses. If the fence refuses the request before the client has seen a result or
-// anything has committed, the session rolls back, releases the backend, waits, and
-// translates the same request again. docs/router.md describes the behaviour.
 package router
 
 import (
@@ -23,15 +15,15 @@ import (
 
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/latency"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
+	"github.com/cellshift/cellshift/internal/util/latency"
 )
 
-// shutdownTimeout is how long running statements may continue after the router is told to stop.
+// shutdownTimeout is how long open transactions may continue after Config.DrainTimeout.
 const shutdownTimeout = 5 * time.Second
 
 // Config holds a router's settings. GetDefaultConfig gives a value for all but Users.
@@ -52,6 +44,8 @@ type Config struct {
 	QueueTimeout time.Duration
 	// CellTimeout limits how long a statement waits for a server that answers nothing, not even a new connection.
 	CellTimeout time.Duration
+	// DrainTimeout is how long clients may keep their connections after the router is told to stop.
+	DrainTimeout time.Duration
 	// DefaultCell serves connections that name no tenant. If it is empty, they can only read the system catalogs.
 	DefaultCell domain.CellName
 	// CustomSettings are names of settings that functions compute, and that the router therefore cannot find by itself.
@@ -71,7 +65,7 @@ func GetDefaultConfig() Config {
 		BufferTimeout:   5 * time.Second,
 		QueueTimeout:    30 * time.Second,
 		CellTimeout:     15 * time.Second,
-		CellTLS:         pool.TLSOptions{Mode: "prefer"},
+		DrainTimeout:    20 * time.Second,
 	}
 }
 
@@ -87,9 +81,14 @@ type Router struct {
 	classes     transactionClasses
 	latencies   latency.Recorder
 
-	sequenceReaders sequenceReaders
+	// sequenceReaders have called currval or lastval, and unknownSettingReaders have read a custom setting under a computed name.
+	sequenceReaders, unknownSettingReaders applicationSet
 	// failedCatalogCell was the last to be unavailable for a request without a tenant.
 	failedCatalogCell atomic.Pointer[domain.CellName]
+
+	// shutdown ends with the drain. Each session then ends after its transaction.
+	shutdown context.Context
+	endDrain context.CancelFunc
 
 	// Serve sets these.
 	ctx    context.Context
@@ -102,14 +101,19 @@ func New(config Config, client *apiclient.Client) (*Router, error) {
 	if config.Pool.TenantSize < 1 || config.Pool.TenantSize > config.Pool.Size {
 		return nil, fmt.Errorf("tenant pool size is %d, expected 1 to the pool size %d", config.Pool.TenantSize, config.Pool.Size)
 	}
-	return &Router{config: config, client: client, routes: routes.NewCache(client), memory: newMemoryBudget(config.MaxBufferedSize, config.QueueTimeout)}, nil
+	r := &Router{config: config, client: client, routes: routes.NewCache(client), memory: newMemoryBudget(config.MaxBufferedSize, config.QueueTimeout)}
+	r.shutdown, r.endDrain = context.WithCancel(context.Background())
+	return r, nil
 }
+
+// EndDrain has the effect of the end of Config.DrainTimeout. It is for a router whose Serve has been told to stop.
+func (r *Router) EndDrain() { r.endDrain() }
 
 // IsReady reports whether the router has received the routes. It stays true while the authority is down.
 func (r *Router) IsReady() bool { return r.routes.IsSynchronized() }
 
-// Serve accepts connections until ctx ends. It then closes listener, lets running
-// statements finish, and ends every session. It may be called once.
+// Serve accepts connections until ctx ends. It then closes listener, and waits for the clients to disconnect: a connection that the
+// router closes can fail its next request. After Config.DrainTimeout, each session ends with its transaction. It may be called once.
 func (r *Router) Serve(ctx context.Context, listener net.Listener) error {
 	var background, sessions sync.WaitGroup
 	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
@@ -135,14 +139,16 @@ func (r *Router) Serve(ctx context.Context, listener net.Listener) error {
 		var conn net.Conn
 		conn, err = listener.Accept()
 		if err == nil {
-			sessions.Go(func() { r.serveClient(ctx, conn) })
+			sessions.Go(func() { r.serveClient(conn) })
 		} else if !errors.Is(err, net.ErrClosed) {
 			// The usual cause is the limit on open files, which ending sessions relieve.
 			slog.Warn("accept failed", "error", err)
 			_ = pg.Sleep(ctx, 100*time.Millisecond)
 		}
 	}
-	defer time.AfterFunc(shutdownTimeout, endLifetime).Stop()
+	slog.Info("draining", "client_count", r.clientCount.Load(), "timeout", r.config.DrainTimeout)
+	defer time.AfterFunc(r.config.DrainTimeout, r.endDrain).Stop()
+	defer context.AfterFunc(r.shutdown, func() { time.AfterFunc(shutdownTimeout, endLifetime) })()
 	sessions.Wait()
 	if ctx.Err() != nil {
 		return nil

@@ -83,15 +83,29 @@ func TestRelativeTimeConstantIsNotShared(t *testing.T) {
 	require.Equal(t, expected, f.queryPrepared(conn))
 }
 
+func TestSeedNamedByParameterReachesNoOtherClient(t *testing.T) {
+	f := newFixture(t, withPoolSize(1, 1))
+	seeded := f.queryText(f.admins[0], "SELECT setseed(0.5); SELECT random()")
+	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
+	_, err := conn.Exec(f.ctx, "SELECT set_config($1, '0.5', true)", "seed")
+	require.NoError(t, err)
+	require.NoError(t, conn.Close(f.ctx))
+	require.NotEqual(t, seeded, f.queryText(other, "SELECT random()"))
+}
+
 func TestSeedReachesNoOtherClient(t *testing.T) {
 	f := newFixture(t, withPoolSize(1, 1))
 	pgtest.Exec(t, f.cells[0].AppDSN, "CREATE FUNCTION shuffle() RETURNS void LANGUAGE sql AS 'SELECT setseed(0.5)'")
+	pgtest.Exec(t, f.cells[0].AppDSN, `CREATE VIEW inner_view AS SELECT setseed(0.5)::text AS result; CREATE VIEW outer_view AS TABLE inner_view;
+		CREATE FUNCTION read_view() RETURNS text LANGUAGE sql AS 'TABLE outer_view';
+		CREATE FUNCTION assign_seed() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET LOCAL seed = 0.5; END'`)
 	conn, other := f.connectClient("app@1"), f.connectClient("app@2")
 	seeded := f.queryText(f.admins[0], "SELECT setseed(0.5); SELECT random()")
-	for _, sql := range []string{"SELECT setseed(0.5)", "SET seed = 0.5", "SELECT shuffle()"} {
+	for _, sql := range []string{"SELECT setseed(0.5)", "SET seed = 0.5", "SELECT shuffle()", "BEGIN; SET LOCAL seed = 0.5; COMMIT",
+		"SELECT set_config('seed', '0.5', true)", "SELECT assign_seed()", "TABLE public.outer_view", "SELECT read_view()"} {
 		f.executeSQL(conn, sql)
 		require.Equal(t, seeded, f.queryText(conn, "SELECT random()"), sql)
-		f.executeSQL(conn, sql)
+		f.executeSQL(conn, sql, "DISCARD ALL")
 		require.NotEqual(t, seeded, f.queryText(other, "SELECT random()"), sql)
 	}
 }

@@ -1,12 +1,11 @@
 package router
 
 import (
-	"context"
 	"net"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/latency"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/util/latency"
 )
 
 // session serves one client connection. It reads each request, repeats its attempts, and replays a transaction.
@@ -22,10 +21,10 @@ type session struct {
 	latencies *latency.Counter
 }
 
-func newSession(shutdown context.Context, r *Router, conn net.Conn) *session {
+func newSession(r *Router, conn net.Conn) *session {
 	s := &session{exchange: exchange{
-		router: r, client: clientConn{Conn: wire.NewConn(conn, maxLoginMessageSize), socket: conn, shutdown: shutdown},
-		cancel: cancelState{requests: make(chan struct{}, 1)}, memory: memoryAccount{budget: r.memory, shutdown: shutdown},
+		router: r, client: clientConn{Conn: wire.NewConn(conn, maxLoginMessageSize), socket: conn},
+		cancel: cancelState{requests: make(chan struct{}, 1)}, memory: memoryAccount{budget: r.memory, lifetime: r.ctx},
 	}}
 	shared := &s.exchange
 	s.types.attachment, s.memory.wait = &s.attachment, &s.wait
@@ -51,6 +50,9 @@ func (s *session) serveRequests() error {
 		if err := s.waitForRequest(); err != nil {
 			return err
 		}
+		if err := s.state.checkLockingTenants(); err != nil {
+			return err
+		}
 		s.takeBuffers()
 		s.cancel.forgetCancellation()
 		s.cancel.isServing.Store(true)
@@ -69,7 +71,7 @@ func (s *session) serveRequest(translate func() error) error {
 	}
 	requestCount.Inc()
 	if s.isPinned && s.isSynchronized && s.backend.Status == wire.StatusIdle {
-		s.transaction.adoptAdmission(s.backend)
+		s.transaction.useCachedOwnership(s.backend)
 	}
 	s.cancel.startRequest()
 	if s.isPinned {
@@ -81,36 +83,39 @@ func (s *session) serveRequest(translate func() error) error {
 	s.recordLatency(start)
 	if err == nil && s.canReplayTransaction() {
 		err = s.replayTransaction()
-	} else if s.round.hasTenantLeft {
+	} else if s.requestAttempt.hasTenantLeft {
 		refusedRequests.Inc()
 	}
 	if err == nil {
-		err = s.finishRound()
+		err = s.finishAttempt()
 	}
 	s.finishRecording()
 	s.cancel.finishRequest()
 	return err
 }
 
-// finishRound releases the backend if its transaction has ended, and sends the responses.
-func (s *session) finishRound() error {
+// finishAttempt releases the backend if its transaction has ended, and sends the responses.
+func (s *session) finishAttempt() error {
 	var stateErr error
 	// An error can have skipped a translated COMMIT.
 	s.transaction.committedTenant = s.transaction.previousTenant
 	if s.standby != nil {
 		standbyRequestCount.Inc()
 	}
-	if s.round.isComplete {
+	if s.requestAttempt.isComplete {
 		if s.backend != nil {
 			s.state.reserveCancellableBackend()
-			if err := s.waitForGlobalReads(); err != nil {
+			if err := s.waitForProcedureReads(); err != nil {
 				return err
 			}
-			stateErr = s.state.finishBackendRound()
+			stateErr = s.state.finishBackendAttempt()
 		}
 		status := s.transaction.getStatus()
 		if status == wire.StatusIdle {
+			// The delay must not count towards the duration of the transaction's class.
+			delayedUntil := s.transaction.delayedUntil
 			s.endTransaction()
+			s.wait.delayResponse(delayedUntil)
 		}
 		s.client.Output = wire.AppendMessage(s.client.Output, wire.ReadyForQuery, status)
 	}

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // clientSettings are the session-level settings of a client, which follow it from one backend to the next.
@@ -15,14 +15,17 @@ type clientSettings struct {
 	startup *pool.Settings
 	// current are the values as of the last ended transaction. Only setCurrent assigns them.
 	current *pool.Settings
-	// allowsStandbyReads is the value of standbySetting in current.
-	allowsStandbyReads bool
+	// These are the values of standbySetting and scriptEditsSetting in current.
+	allowsStandbyReads, allowsScriptEdits bool
+	// forbidsViews means that current has restrict_nonsystem_relation_kind, as pg_dump does.
+	forbidsViews bool
 	// parameters are the values that the client has been told.
 	parameters pool.Parameters
 }
 
 func (c *clientSettings) setCurrent(settings *pool.Settings) {
-	c.current, c.allowsStandbyReads = settings, sqlscan.IsTrue(settings.Values[standbySetting])
+	c.current, c.forbidsViews = settings, settings.Values["restrict_nonsystem_relation_kind"] != ""
+	c.allowsStandbyReads, c.allowsScriptEdits = sqlscan.IsTrue(settings.Values[standbySetting]), sqlscan.IsTrue(settings.Values[scriptEditsSetting])
 }
 
 // reportParameters tells the client the values that differ from those it knows.
@@ -40,7 +43,7 @@ func (c *clientSettings) reportParameters(client *clientConn, current pool.Param
 
 // maskText returns sql in a form that the scanner can split under the client's encoding.
 func (c *clientSettings) maskText(sql string) string {
-	return sqlscan.MaskTrailingBytes(sql, c.parameters.Values["client_encoding"])
+	return sqlscan.MaskTrailingBytes(sql, c.parameters.ClientEncoding)
 }
 
 // newInternalStatement returns a statement without parameters that only the router binds.

@@ -43,7 +43,7 @@ func (r *cancelRegistry) listWaitingRequests() map[waitingRequest]bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	requests := map[waitingRequest]bool{}
-	for _, state := range r.sessions {
+	for state := range r.iterateSessions {
 		// A cancel request holds the mutex, and closes the backend by itself if its server is silent.
 		if number := state.requestNumber.Load(); state.mutex.TryLock() {
 			if state.target != nil {

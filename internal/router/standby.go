@@ -9,8 +9,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // standbySetting lets a session's reads run on standbys. It is off by default: it takes load
@@ -23,16 +23,16 @@ const standbyQueueTimeout = 250 * time.Millisecond
 const unconfirmedResultsMessage = "the primary did not confirm the results of a standby"
 
 // primaryFlags mark statements that need the primary, or whose effects outlive the transaction.
-const primaryFlags = sqlscan.FlagNeedsPrimary | sqlscan.FlagMayPin | sqlscan.FlagHidesSettingName | sqlscan.FlagChangesSettings | sqlscan.FlagReadsSequencePosition
+const primaryFlags = sqlscan.FlagNeedsPrimary | sqlscan.FlagMayPin | unreadableEffects | sqlscan.FlagChangesSettings | sqlscan.FlagReadsSequencePosition
 
 // selectStandby returns a standby for a read-only transaction or a single query, or nil for the primary.
 func (a *attacher) selectStandby(group *pool.Group, info *sqlscan.Statement) *pool.Server {
 	t := &a.transaction
-	if !a.settings.allowsStandbyReads || a.avoidsStandbys || t.tenant == nil || a.wait.needsPrimary || !a.round.isReplayable ||
+	if !a.settings.allowsStandbyReads || a.avoidsStandbys || t.tenant == nil || a.wait.needsPrimary || !a.requestAttempt.isReplayable() ||
 		info == nil || info.Kind != sqlscan.KindSelect || (t.effects | info.Flags).Has(primaryFlags) {
 		return nil
 	}
-	if t.isExplicit && t.isReadOnly || !t.isExplicit && a.request.hasOneStatement {
+	if t.isExplicit() && t.isReadOnly || !t.isExplicit() && a.request.hasOneStatement {
 		return group.SelectStandby()
 	}
 	return nil
@@ -40,30 +40,36 @@ func (a *attacher) selectStandby(group *pool.Group, info *sqlscan.Statement) *po
 
 // waitForStandby runs the replay barrier once in each round that reads from a standby.
 func (a *attacher) waitForStandby() error {
-	if a.standby == nil || a.round.hasStandbyBarrier {
+	if a.standby == nil || a.requestAttempt.hasStandbyBarrier {
 		return nil
 	}
-	a.round.hasStandbyBarrier = true
+	a.requestAttempt.hasStandbyBarrier = true
 	if tenant := a.transaction.tenant; tenant != nil {
-		a.round.standbyOwnership = pool.Ownership{Tenant: tenant.Key, Epoch: max(a.route.Epoch, a.minimumEpoch)}
+		a.requestAttempt.standbyOwnership = pool.Ownership{Tenant: tenant.Key, Epoch: max(a.route.Epoch, a.minimumEpoch)}
 	}
-	if err := a.standby.WaitForReplay(); err == nil {
+	// Only a current summary shows whether a statement reads a sequence or takes a lock. A transaction that cannot move to the primary waits for one.
+	codeVersion, err := a.standby.WaitForReplay()
+	if err == nil && (!a.group.Catalog.IsOutdated(codeVersion) || !a.requestAttempt.isReplayable() && a.group.Catalog.WaitForVersion(codeVersion)) {
 		return nil
 	}
-	if a.round.isReplayable {
+	if a.requestAttempt.isReplayable() {
 		return a.scheduleRetry(retry{reason: retryOnPrimary})
 	}
-	return a.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the standby that runs this transaction has fallen behind"), "Retry the transaction."))
+	message := "the standby that runs this transaction has fallen behind"
+	if err == nil {
+		message = "the router has no analysis of the cell's latest migration, and this transaction runs on a standby"
+	}
+	return a.failStatement(addHint(newError(pgerrcode.SerializationFailure, "%s", message), "Retry the transaction."))
 }
 
 // confirmStandbyResults delays results until a later read on the primary cannot return older data. It also repeats the guard,
 // because no mover waits for a standby's readers before it changes or purges an old copy.
 func (e *exchange) confirmStandbyResults() error {
-	if e.standby == nil || !e.round.hasStandbyBarrier || !e.round.hasPassedGuard || e.standby.WaitForVisibility(e.round.standbyOwnership) == nil {
+	if e.standby == nil || !e.requestAttempt.hasStandbyBarrier || !e.requestAttempt.hasPassedGuard() || e.standby.WaitForVisibility(e.requestAttempt.standbyOwnership) == nil {
 		return nil
 	}
-	if e.round.isReplayable {
-		e.round.retry = retry{reason: retryOnPrimary}
+	if e.requestAttempt.isReplayable() {
+		e.requestAttempt.retry = retry{reason: retryOnPrimary}
 		return nil
 	}
 	return addHint(newFatalError(pgerrcode.SerializationFailure, unconfirmedResultsMessage), "Reconnect and retry the transaction.")
@@ -77,7 +83,7 @@ func (tr *translator) replaceStandbyResults() error {
 	}
 	tr.client.Output = tr.client.Output[:len(tr.client.Output)-len(rest)]
 	// Any other error can depend on the old copy's data.
-	failure := tr.round.failure
+	failure := tr.requestAttempt.failure
 	if failure == nil || failure.Code != pgerrcode.QueryCanceled {
 		failure = addHint(newError(pgerrcode.SerializationFailure, unconfirmedResultsMessage), "Retry the transaction.")
 	}
@@ -90,7 +96,7 @@ func (tr *translator) replaceStandbyResults() error {
 // refuseStandbyLock keeps a statement that can take an advisory lock or pin its session off a standby, whose locks exclude no session of the primary.
 // It also serves a read of a sequence, whose position on a standby is up to 32 values ahead.
 func (e *exchange) refuseStandbyLock() error {
-	if e.round.isReplayable {
+	if e.requestAttempt.isReplayable() {
 		return e.scheduleRetry(retry{reason: retryOnPrimary})
 	}
 	e.avoidsStandbys = true
@@ -116,12 +122,12 @@ func (tr *translator) leaveStandby() error {
 	if err := tr.receiveResponses(); err != nil || tr.backend.Status != wire.StatusIdle {
 		return err
 	}
-	tr.round.isReplayable = false
+	tr.requestAttempt.forbidReplay()
 	if err := tr.confirmStandbyResults(); err != nil {
 		return err
 	}
 	t.prelude = nil
-	if err := tr.state.finishBackendRound(); err != nil {
+	if err := tr.state.finishBackendAttempt(); err != nil {
 		return err
 	}
 	return tr.attacher.attachBackend(nil)

@@ -171,6 +171,7 @@ func TestRequestLeavesTheStandbyWhenItsTransactionEnds(t *testing.T) {
 	f, _ := newServerFixture(t, pgtest.Options{Standbys: 1})
 	f.executeSQL(f.connectClient("app@1"), "CREATE FUNCTION try_increment() RETURNS void LANGUAGE plpgsql AS $$ BEGIN "+incrementSQL+"; EXCEPTION WHEN OTHERS THEN END $$")
 	conn := f.connectForStandbyReads()
+	f.executeSQL(conn, "SET "+editsSetting+" = on")
 	for index, requests := range [][]messages{
 		{newQuery("COMMIT; SELECT try_increment()")},
 		{newQuery("SET work_mem = '77MB'; COMMIT; " + incrementSQL)},
@@ -203,4 +204,20 @@ func TestSequencePositionIsReadOnThePrimary(t *testing.T) {
 		f.waitForStandbyRead(conn)
 		require.Equal(t, "1", f.queryText(conn, sql), sql)
 	}
+}
+
+func TestPositionOfNewSequenceIsNotReadOnStandby(t *testing.T) {
+	f, _ := newServerFixture(t, pgtest.Options{Standbys: 1})
+	conn := f.connectForStandbyReads()
+	pgtest.Exec(t, f.cells[0].AppDSN, "CREATE SEQUENCE first_number; SELECT nextval('first_number')")
+	require.Equal(t, "1", f.queryText(conn, "TABLE first_number"))
+
+	require.Eventually(t, func() bool {
+		f.executeSQL(conn, "ROLLBACK", "BEGIN READ ONLY")
+		return f.queryText(conn, "SELECT pg_is_in_recovery()") == "t"
+	}, testTimeout, 10*time.Millisecond)
+	pgtest.Exec(t, f.cells[0].AppDSN, "CREATE TABLE unrelated (id int)")
+	require.Equal(t, "t", f.queryText(conn, "SELECT pg_is_in_recovery()"))
+	pgtest.Exec(t, f.cells[0].AppDSN, "CREATE SEQUENCE second_number; SELECT nextval('second_number')")
+	require.ErrorContains(t, f.trySQL(conn, "TABLE second_number"), "read the position of a sequence")
 }

@@ -22,10 +22,10 @@ const (
 	maxLoginMessageSize = 10000
 )
 
-// serveClient runs a connection to its end. When ctx ends, the session ends at its next read.
-func (r *Router) serveClient(ctx context.Context, conn net.Conn) {
+// serveClient runs a connection to its end.
+func (r *Router) serveClient(conn net.Conn) {
 	clientConnections.Set(float64(r.clientCount.Add(1)))
-	s := newSession(ctx, r, conn)
+	s := newSession(r, conn)
 	defer func() {
 		// A defect that one client triggers must not end the others' sessions.
 		if cause := recover(); cause != nil {
@@ -42,7 +42,7 @@ func (r *Router) serveClient(ctx context.Context, conn net.Conn) {
 		_ = s.client.Close()
 		clientConnections.Set(float64(r.clientCount.Add(-1)))
 	}()
-	defer context.AfterFunc(ctx, s.client.interruptRead)()
+	defer context.AfterFunc(r.shutdown, s.client.interruptRead)()
 	defer context.AfterFunc(r.ctx, func() { _ = conn.Close() })()
 
 	timeout := time.AfterFunc(loginTimeout, func() { _ = conn.Close() })
@@ -56,7 +56,7 @@ func (r *Router) serveClient(ctx context.Context, conn net.Conn) {
 	if err == nil {
 		err = s.serveRequests()
 	}
-	if ctx.Err() != nil && isTimeout(err) {
+	if r.shutdown.Err() != nil && isTimeout(err) {
 		err = newShutdownError()
 	}
 	s.endSession(err)
@@ -71,6 +71,7 @@ func (s *session) startSession(parameters map[string]string) error {
 	s.attacher.cell, s.settings.startup = cmp.Or(options.cell, s.router.config.DefaultCell), pool.NewSettings(options.settings)
 	s.router.pools.SettingNames.AddSettings(s.settings.startup)
 	s.settings.setCurrent(s.settings.startup)
+	s.tenants.allowsSessionTenant, s.processIDs.isPinnedLogin = options.allowsSessionTenant, options.isPinnedLogin
 	if options.tenantKey != "" {
 		var failure *pgconn.PgError
 		s.tenants.startupTenant, failure = s.findTenant(options.tenantKey)
@@ -82,15 +83,15 @@ func (s *session) startSession(parameters map[string]string) error {
 	if err := s.runWithRetries(s.reportLoginParameters); err != nil {
 		return err
 	}
-	if s.round.failure != nil {
-		return makeFatal(s.round.failure)
+	if s.requestAttempt.failure != nil {
+		return makeFatal(s.requestAttempt.failure)
 	}
 	s.client.Output = wire.AppendEncoded(s.client.Output, s.router.cancelKeys.addSession(s))
 	s.client.Output = wire.AppendMessage(s.client.Output, wire.ReadyForQuery, wire.StatusIdle)
 	return s.client.Flush()
 }
 
-// reportLoginParameters validates the startup settings on a backend, unless an earlier client had the same.
+// reportLoginParameters validates the startup settings on a backend, unless an earlier client had the same. A pinned login keeps that backend.
 func (s *session) reportLoginParameters() error {
 	group, _, err := s.attacher.selectGroup()
 	if err != nil {
@@ -100,7 +101,7 @@ func (s *session) reportLoginParameters() error {
 		return s.attacher.failLogin(group, refusal)
 	}
 	group.Catalog.Refresh()
-	if parameters, ok := group.FindLoginParameters(s.settings.current); ok {
+	if parameters, ok := group.FindLoginParameters(s.settings.current); ok && !s.processIDs.isPinnedLogin {
 		s.settings.reportParameters(&s.client, parameters)
 		return nil
 	}
@@ -110,6 +111,11 @@ func (s *session) reportLoginParameters() error {
 	}
 	s.group.StoreLoginParameters(s.settings.current, s.backend.Parameters)
 	s.settings.reportParameters(&s.client, s.backend.Parameters)
+	if s.processIDs.isPinnedLogin {
+		s.cancel.processID = s.backend.GetProcessID()
+		s.state.setPinned(true)
+		return s.state.recordSessionState(0, nil)
+	}
 	s.backend.Relinquish()
 	s.backend = nil
 	return nil

@@ -10,8 +10,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // statement is a client's prepared statement. Its parameter types have the OIDs that the client knows.
@@ -112,8 +112,8 @@ func (tr *translator) newStatement(sql []byte, parameterTypes []uint32, isNamed 
 		switch {
 		case created.info.Flags.Has(sqlscan.FlagHasRelativeTime):
 			created.AssignName(tr.getPrivateScope() + time.Now().String())
-		case created.hasUserTypes() || created.hasTypeNumbers() || tr.hasUnrecordedSettings():
-			// The numbers of types are translated for this client, and uncommitted settings exist only on this backend.
+		case created.hasUserTypes() || created.hasTypeNumbers() || tr.hasUnrecordedSettings() || tr.transaction.effects.Has(sqlscan.FlagMayUnpin):
+			// The numbers of types are translated for this client, and uncommitted settings and DDL exist only on this backend.
 			created.AssignName(tr.getPrivateScope())
 		default:
 			created.settings = tr.settings.current
@@ -172,7 +172,7 @@ func (tr *translator) ensurePrepared(target *statement) error {
 	}
 	prepared := tr.backend.FindPrepared(target.Name)
 	hasOtherSettings := target.settings != nil && (target.settings.Scope != tr.settings.current.Scope || tr.hasUnrecordedSettings())
-	if prepared != nil && prepared.CanServe(&target.Statement) {
+	if prepared != nil && tr.backend.CanUseInstance(prepared, &target.Statement) {
 		if hasOtherSettings && target.dependsOnSettings {
 			// After an invalidation, Bind converts the constants again.
 			prepared.Source, prepared.IsExclusive = &target.Statement, true

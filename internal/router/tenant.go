@@ -14,8 +14,8 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // applicationObjectSQL takes the names of relations and of functions, and returns one that leads to the application's data.
@@ -33,6 +33,8 @@ type tenantSelector struct {
 	attacher *attacher
 	// startupTenant is the one that a reset restores, or nil. It does not change after the login.
 	startupTenant *routes.Tenant
+	// allowsSessionTenant is false if only a transaction can have another tenant than startupTenant.
+	allowsSessionTenant bool
 }
 
 // tenantChange is an assignment of the tenant, in any syntax.
@@ -76,15 +78,15 @@ func (s *tenantSelector) resolveTenant(info *sqlscan.Statement, sql string, para
 	if err := s.checkRestrictedQuery(info, sql); err != nil {
 		return err
 	}
-	return s.attacher.holdLongTransaction(info, sql)
+	return s.attacher.delayLongTransaction(info, sql)
 }
 
 // applyTenantComment serves a comment that names the tenant of the statement's transaction.
 func (s *tenantSelector) applyTenantComment(info *sqlscan.Statement, isLate bool) error {
-	if info.Flags.Has(sqlscan.FlagEmptyTenantComment) && !s.transaction.isFailed {
+	if info.Flags.Has(sqlscan.FlagEmptyTenantComment) && !s.transaction.isFailed() {
 		return s.failStatement(newError(pgerrcode.SyntaxError, "the comment before the statement gives %s no key", sqlscan.TenantSetting))
 	}
-	if info.CommentTenant == "" || s.transaction.isFailed {
+	if info.CommentTenant == "" || s.transaction.isFailed() {
 		return nil
 	}
 	return s.changeTenant(tenantChange{key: info.CommentTenant, isLocal: true, isLate: isLate})
@@ -145,6 +147,10 @@ func (s *tenantSelector) changeTenant(change tenantChange) error {
 	if failure == nil && change.key != "" {
 		tenant, failure = s.findTenant(change.key)
 	}
+	if failure == nil && !change.isLocal && tenant != s.startupTenant && !s.allowsSessionTenant {
+		failure = addHint(newError(pgerrcode.ObjectNotInPrerequisiteState, "a session-level assignment of %s needs the startup option %s=on", sqlscan.TenantSetting, sessionTenantOption),
+			"Connect with options='-c "+sessionTenantOption+"=on'. Behind a pooler, which would pass the tenant to its next client, use SET LOCAL or the database NAME@KEY.")
+	}
 	if failure != nil || tenant != t.tenant {
 		if err := s.requireUsableTransaction(); err != nil {
 			return err
@@ -163,7 +169,7 @@ func (s *tenantSelector) changeTenant(change tenantChange) error {
 		if err := s.state.leaveBackend(); err != nil {
 			return err
 		}
-		t.tenant, t.tenantSpellings, t.guard, s.round.isGuarded = tenant, nil, guardState{}, false
+		t.tenant, t.tenantSpellings, t.guard, s.requestAttempt.isGuarded = tenant, nil, guardState{}, false
 	}
 	t.namedTenant = tenant
 	if !change.isLocal {
@@ -174,7 +180,7 @@ func (s *tenantSelector) changeTenant(change tenantChange) error {
 
 func (s *tenantSelector) checkTenantChange(tenant *routes.Tenant, isLate bool) *pgconn.PgError {
 	switch {
-	case s.transaction.isStarted || isLate:
+	case s.transaction.isStarted() || isLate:
 		return addHint(newError(pgerrcode.ActiveSQLTransaction, "%s cannot change in a transaction that has accessed data", sqlscan.TenantSetting),
 			"COMMIT, ROLLBACK and RESET can change it too. A query string, a pipeline or a chain of transactions has one tenant.")
 	case s.isPinned && tenant != nil && tenant.GetRoute().Cell != s.group.Address.Name:

@@ -57,15 +57,21 @@ func TestSettingBeforeAChangeOfTenantInAPipelineIsKept(t *testing.T) {
 func TestFailedRequestKeepsTheCommittedTenant(t *testing.T) {
 	f := newFixture(t)
 	for _, isPipeline := range []bool{false, true} {
-		conn := f.connectClient("app@1")
+		conn := f.connectClient("app@1", editsSetting, "on")
 		_, err := f.runRequest(conn, []string{"SET cellshift.tenant = '3'", "COMMIT", "SELECT 1 / 0", "RESET ALL"}, isPipeline)
 		f.requireCode(pgerrcode.DivisionByZero, err)
 		require.Equal(t, "3", f.queryText(conn, tenantSQL))
 	}
 }
 
-// Each trial ends when the router refuses a change of tenant. Until then, every row equals that of a direct connection.
 func TestRandomChangesOfTenantEqualADirectConnection(t *testing.T) {
+	for _, allowsEdits := range []bool{false, true} {
+		t.Run(fmt.Sprint("edits=", allowsEdits), func(t *testing.T) { compareRandomRequests(t, allowsEdits) })
+	}
+}
+
+// Each trial ends when the router refuses a change of tenant, or a string that needs edits. Until then, every row equals that of a direct connection.
+func compareRandomRequests(t *testing.T, allowsEdits bool) {
 	const trialCount, requestCount = 1000, 8
 	f := newFixture(t)
 	config, err := pgx.ParseConfig(string(f.cells[0].AppDSN))
@@ -74,7 +80,7 @@ func TestRandomChangesOfTenantEqualADirectConnection(t *testing.T) {
 	direct, err := pgx.ConnectConfig(f.ctx, config)
 	require.NoError(t, err)
 	defer pg.Close(direct)
-	routed, refusalCount := f.connectClient("app@1", "work_mem", "9MB"), 0
+	routed, refusalCount := f.connectClient("app@1", "work_mem", "9MB", editsSetting, fmt.Sprint(allowsEdits)), 0
 	for seed := range uint64(trialCount) {
 		// The timeout detects a request that hangs. One for all trials would measure the machine's speed instead.
 		var cancel context.CancelFunc
@@ -90,8 +96,9 @@ func TestRandomChangesOfTenantEqualADirectConnection(t *testing.T) {
 			actual, actualErr := f.runRequest(routed, statements, isPipeline)
 			expected, expectedErr := f.runRequest(direct, statements, isPipeline)
 			// A query string cannot both end a failed transaction and change the tenant.
-			if pg.HasCode(actualErr, pgerrcode.ActiveSQLTransaction) ||
-				!isPipeline && len(statements) > 1 && pg.HasCode(actualErr, pgerrcode.InFailedSQLTransaction) && !pg.HasCode(expectedErr, pgerrcode.InFailedSQLTransaction) {
+			isCompoundString := !isPipeline && len(statements) > 1
+			if pg.HasCode(actualErr, pgerrcode.ActiveSQLTransaction) || isCompoundString && !allowsEdits && pg.HasCode(actualErr, pgerrcode.FeatureNotSupported) ||
+				isCompoundString && pg.HasCode(actualErr, pgerrcode.InFailedSQLTransaction) && !pg.HasCode(expectedErr, pgerrcode.InFailedSQLTransaction) {
 				refusalCount++
 				break
 			}

@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/router/routes"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // tenantScope follows the value of the tenant's setting through the statements that undo an assignment.
@@ -14,8 +14,8 @@ type tenantScope struct {
 	// committedTenant is the session's after the last COMMIT that has been translated, which need not have run yet.
 	committedTenant *routes.Tenant
 	lastSavepoint   *savepoint
-	// isPendingTenantVoid means that an error has followed the last end of a transaction, so that pendingTenant takes no effect.
-	isPendingTenantVoid bool
+	// isPendingTenantInvalid means that an error has followed the last end of a transaction, so that pendingTenant takes no effect.
+	isPendingTenantInvalid bool
 }
 
 // savepoint is immutable, because a retry restores an earlier copy of the transaction.
@@ -51,15 +51,15 @@ func isDiscardAll(info *sqlscan.Statement) bool {
 func (s *tenantSelector) expectCommit() {
 	t := &s.transaction
 	t.namedTenant, t.committedTenant = t.pendingTenant, t.pendingTenant
-	s.round.committingTenants = append(s.round.committingTenants, t.pendingTenant)
+	s.requestAttempt.committingTenants = append(s.requestAttempt.committingTenants, t.pendingTenant)
 }
 
 // recordCommit handles the completion of a COMMIT, after which no rollback undoes an earlier assignment.
 func (r responseReader) recordCommit() {
-	r.transaction.isAborted, r.transaction.isPendingTenantVoid = false, false
+	r.transaction.isAborted, r.transaction.isPendingTenantInvalid = false, false
 	r.transaction.guard.recordCommit()
-	if tenants := r.round.committingTenants; len(tenants) > 0 {
-		r.transaction.previousTenant, r.round.committingTenants = tenants[0], tenants[1:]
+	if tenants := r.requestAttempt.committingTenants; len(tenants) > 0 {
+		r.transaction.previousTenant, r.requestAttempt.committingTenants = tenants[0], tenants[1:]
 	}
 }
 

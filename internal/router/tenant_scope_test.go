@@ -39,8 +39,9 @@ func TestTenantIsUndoneLikeAnySetting(t *testing.T) {
 
 func TestQueryStringKeepsItsTenantAfterUndoingTheGuard(t *testing.T) {
 	f := newFixture(t)
-	conn := f.connectClient("app@1")
-	require.Equal(t, "1", f.queryText(conn, "SELECT 1; RESET ALL; "+tenantSQL))
+	conn, edited := f.connectClient("app@1"), f.connectClient("app@1", editsSetting, "on")
+	require.Equal(t, "1", f.queryText(edited, "SELECT 1; RESET ALL; "+tenantSQL))
+	require.Equal(t, "1", f.queryText(edited, "BEGIN; SAVEPOINT a; SELECT 1; ROLLBACK TO a; "+tenantSQL))
 	require.Equal(t, "1", f.queryText(conn, "BEGIN; SAVEPOINT a; SELECT 1; ROLLBACK TO a; "+tenantSQL))
 }
 

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 const (
@@ -30,7 +30,7 @@ type textCache struct {
 func (tr *translator) findStatementText(sql []byte) *statementText {
 	cache := &tr.router.texts
 	isCacheable := len(sql) <= maxUnreservedSize && !tr.settings.parameters.HasBackslashEscapes &&
-		!sqlscan.HasASCIITrailingBytes(tr.settings.parameters.Values["client_encoding"])
+		!sqlscan.HasASCIITrailingBytes(tr.settings.parameters.ClientEncoding)
 	if isCacheable {
 		cache.mutex.RLock()
 		text := cache.texts[string(sql)]

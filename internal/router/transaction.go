@@ -1,12 +1,14 @@
 package router
 
 import (
+	"time"
+
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // maxPreludeLength bounds the statements that are kept for a replay.
@@ -22,14 +24,9 @@ type transaction struct {
 	// tenantSpellings are the keys, other than the canonical one, with which calls of set_config have named tenant on the backend.
 	tenantSpellings []string
 
-	// isExplicit follows the translated statements, and each ReadyForQuery corrects it.
-	isExplicit bool
+	blockState
+	progressState
 	isReadOnly bool
-	isFailed   bool
-	// isStarted means that the transaction cannot be rebuilt on another backend from prelude.
-	isStarted bool
-	// hasSnapshot means that a statement has accessed data since the last translated end of a transaction.
-	hasSnapshot bool
 	// hasEndedOnStandby means that COMMIT or ROLLBACK has been translated for a standby, and leaveStandby has not run since.
 	hasEndedOnStandby bool
 	// isAfterTransactionEnd means that the last translated statement is COMMIT or ROLLBACK, without AND CHAIN.
@@ -42,9 +39,9 @@ type transaction struct {
 	isAborted bool
 	// isSkipping means that messages are ignored until Sync, after an error.
 	isSkipping bool
-	// isBeginFailed means that the BEGIN which the router acknowledged has failed on the backend.
-	isBeginFailed bool
-	guard         guardState
+	guard      guardState
+	// hasPossibleLock means that a statement has reached code that can take a session lock, and does not name one.
+	hasPossibleLock bool
 	// isCommitFailed means that the guard before COMMIT has failed.
 	isCommitFailed bool
 	// replayFailure is the error of a transaction whose replay has failed, or nil.
@@ -56,31 +53,17 @@ type transaction struct {
 	effects        sqlscan.Flags
 	customSettings []string
 	timing         transactionTiming
+	// delayedUntil is zero unless a move slows the transaction.
+	delayedUntil time.Time
 }
 
 func newTransaction(tenant *routes.Tenant) transaction {
 	return transaction{tenant: tenant, pendingTenant: tenant, previousTenant: tenant, tenantScope: tenantScope{namedTenant: tenant, committedTenant: tenant}}
 }
 
-func (t *transaction) getStatus() byte {
-	switch {
-	case t.isFailed:
-		return wire.StatusFailed
-	case t.isExplicit:
-		return wire.StatusOpen
-	default:
-		return wire.StatusIdle
-	}
-}
-
-func (t *transaction) recordStatus(status byte) {
-	t.isExplicit = status != wire.StatusIdle || t.isBeginFailed
-	t.isFailed = status == wire.StatusFailed || t.isBeginFailed
-}
-
 func (e *exchange) endTransaction() {
 	tenant := e.transaction.pendingTenant
-	if e.transaction.isPendingTenantVoid {
+	if e.transaction.isPendingTenantInvalid {
 		tenant = e.transaction.previousTenant
 	}
 	if !e.isOnOtherCell(tenant) {
@@ -97,7 +80,7 @@ func (e *exchange) endTransaction() {
 
 // recordExecution updates the transaction for a statement that is about to run.
 func (tr *translator) recordExecution(info *sqlscan.Statement, sql string) {
-	tr.tenants.trackTenant(info, sql, tr.transaction.isFailed)
+	tr.tenants.trackTenant(info, sql, tr.transaction.isFailed())
 	tr.recordProgress(info, sql)
 }
 
@@ -107,34 +90,48 @@ func (tr *translator) recordProgress(info *sqlscan.Statement, sql string) {
 	t.isAfterTransactionEnd = endsTransaction(*info) && info.Flags.Has(sqlscan.FlagPlain)
 	switch info.Kind {
 	case sqlscan.KindBegin, sqlscan.KindSetup:
-		t.isExplicit = t.isExplicit || info.Kind == sqlscan.KindBegin
+		if info.Kind == sqlscan.KindBegin {
+			t.setBlock(blockOpen)
+		}
 		t.isReadOnly = t.isReadOnly || info.Flags.Has(sqlscan.FlagReadOnly)
 		// ROLLBACK TO SAVEPOINT undoes the guard's settings.
-		tr.round.isGuarded = false
+		tr.requestAttempt.isGuarded = false
 		t.guard.recordRollback()
 		// In a failed transaction, this is ROLLBACK TO, or the next ReadyForQuery corrects it.
-		t.isFailed = t.isBeginFailed
-		t.isStarted = t.isStarted || len(t.prelude) >= maxPreludeLength
-		if !t.isStarted {
+		t.recoverBlock()
+		if len(t.prelude) >= maxPreludeLength {
+			t.advanceProgress(progressStarted)
+		}
+		if !t.isStarted() {
 			t.prelude = append(t.prelude, tr.settings.newInternalStatement(sql))
 			for _, assignment := range tr.settings.formatStartupAssignments(tr.group, info, sql) {
 				t.prelude = append(t.prelude, pool.NewInternalStatement(assignment))
 			}
 		}
 	case sqlscan.KindCommit, sqlscan.KindRollback:
-		tr.round.mayCommit = tr.round.mayCommit || info.Kind == sqlscan.KindCommit
-		t.isExplicit, t.isReadOnly, t.isStarted, tr.round.isGuarded, t.guard.hasSettings = false, false, true, false, false
-		tr.round.hasTransactionEnd, t.isFailed, t.hasSnapshot, t.hasEndedOnStandby = true, t.isBeginFailed, false, tr.standby != nil
+		tr.requestAttempt.mayCommit = tr.requestAttempt.mayCommit || info.Kind == sqlscan.KindCommit
+		tr.requestAttempt.hasTransactionEnd, tr.requestAttempt.isGuarded = true, false
+		t.setBlock(blockNone)
+		t.progressState, t.isReadOnly, t.guard.hasSettings, t.hasEndedOnStandby = progressStarted, false, false, tr.standby != nil
+		t.guard.distrustLock()
 		if info.Kind == sqlscan.KindRollback {
 			t.guard.recordRollback()
 		}
 	case sqlscan.KindSession, sqlscan.KindSetTenant, sqlscan.KindDeallocate:
 	default:
-		t.isStarted, t.hasSnapshot = true, t.hasSnapshot || info.Kind.AccessesData()
+		isChannelCommand := info.IsChannelCommand(sql)
+		t.advanceProgress(progressStarted)
+		if info.Kind.AccessesData() && (!isChannelCommand || !t.isExplicit()) {
+			t.advanceProgress(progressSnapshot)
+		}
+		if isChannelCommand {
+			// LISTEN needs the guard of the commit too.
+			t.effects |= sqlscan.FlagNotifies
+		}
 		// Every CREATE, ALTER and DROP has FlagMayUnpin.
 		t.mayHaveNewTypes = t.mayHaveNewTypes || info.Flags.Has(sqlscan.FlagMayUnpin)
-		t.isStandalone = info.Kind == sqlscan.KindStandalone && !t.isExplicit
-		tr.round.mayCommit = tr.round.mayCommit || !t.isExplicit
+		t.isStandalone = info.Kind == sqlscan.KindStandalone && !t.isExplicit()
+		tr.requestAttempt.mayCommit = tr.requestAttempt.mayCommit || !t.isExplicit()
 	}
 }
 
@@ -164,16 +161,16 @@ func (tr *translator) executeLocally(info *sqlscan.Statement, sql string) (isHan
 		}
 	case tr.backend != nil:
 		return false, nil
-	case info.Kind == sqlscan.KindBegin && !t.isExplicit:
+	case info.Kind == sqlscan.KindBegin && !t.isExplicit():
 		tag = "BEGIN"
 		if info.Flags.Has(sqlscan.FlagStart) {
 			tag = "START TRANSACTION"
 		}
 		tr.recordExecution(info, sql)
-	case info.Kind != sqlscan.KindBegin && t.isExplicit && (t.isFailed || len(t.prelude) == 1):
-		tag, t.isAborted = "COMMIT", t.isFailed || info.Kind == sqlscan.KindRollback
+	case info.Kind != sqlscan.KindBegin && t.isExplicit() && (t.isFailed() || len(t.prelude) == 1):
+		tag, t.isAborted = "COMMIT", t.isFailed() || info.Kind == sqlscan.KindRollback
 		if t.isAborted {
-			tag, t.isPendingTenantVoid = "ROLLBACK", true
+			tag, t.isPendingTenantInvalid = "ROLLBACK", true
 		}
 		tr.endTransaction()
 	default:

@@ -5,8 +5,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // translator turns the messages of a request into those for a backend, or answers them itself.
@@ -22,13 +22,13 @@ type translator struct {
 // translateRequest makes one attempt to serve the request, and leaves the responses in the client's output.
 func (tr *translator) translateRequest() error {
 	tr.types.hasReloaded = false
-	for frames := tr.request.frames; len(frames) > 0 && !tr.round.retry.isScheduled(); {
+	for frames := tr.request.frames; len(frames) > 0 && !tr.requestAttempt.retry.isScheduled(); {
 		var message wire.Message
 		message, frames = wire.CutMessage(frames)
 		if tr.transaction.isSkipping && message.GetType() != wire.Sync {
 			continue
 		}
-		tr.round.undoLength = len(tr.undoLog)
+		tr.requestAttempt.undoLength = len(tr.undoLog)
 		err := tr.translateMessage(message)
 		if errors.Is(err, errCopyConsumedRequest) {
 			frames = skipSync(frames)
@@ -36,11 +36,11 @@ func (tr *translator) translateRequest() error {
 			return err
 		}
 	}
-	if err := ignoreInterruption(tr.receiveResponses()); err != nil || tr.round.retry.isScheduled() {
+	if err := ignoreInterruption(tr.receiveResponses()); err != nil || tr.requestAttempt.retry.isScheduled() {
 		return err
 	}
 	err := tr.confirmStandbyResults()
-	if err != nil && tr.request.hasOneStatement && !tr.round.hasTransactionEnd {
+	if err != nil && tr.request.hasOneStatement && !tr.requestAttempt.hasTransactionEnd {
 		return tr.replaceStandbyResults()
 	}
 	return err
@@ -74,12 +74,12 @@ func (tr *translator) translateMessage(message wire.Message) error {
 
 // translateSync ends the implicit transaction, if there is one, and the skipping of messages after an error.
 func (tr *translator) translateSync() error {
-	if tr.round.retry.isScheduled() {
+	if tr.requestAttempt.retry.isScheduled() {
 		return errInterrupted
 	}
-	if t := &tr.transaction; tr.backend == nil && !t.isExplicit && !t.isAborted && len(t.prelude) > 0 {
+	if t := &tr.transaction; tr.backend == nil && !t.isExplicit() && !t.isAborted && len(t.prelude) > 0 {
 		// A change of tenant has rolled back the settings that this Sync commits.
-		if err := tr.attacher.attachBackend(nil); ignoreInterruption(err) != nil || tr.round.retry.isScheduled() {
+		if err := tr.attacher.attachBackend(nil); ignoreInterruption(err) != nil || tr.requestAttempt.retry.isScheduled() {
 			return err
 		}
 	}
@@ -87,7 +87,7 @@ func (tr *translator) translateSync() error {
 		tr.sendCommittingSync()
 	}
 	err := tr.receiveResponses()
-	tr.transaction.isSkipping, tr.round.isComplete = false, true
+	tr.transaction.isSkipping, tr.requestAttempt.isComplete = false, true
 	return err
 }
 
@@ -99,8 +99,8 @@ func (tr *translator) sendCommittingSync() {
 	tr.sendSync()
 }
 
-// admitStatement attaches a backend for one statement, and sends the guard if the statement needs it.
-func (tr *translator) admitStatement(info *sqlscan.Statement, sql string) error {
+// attachForStatement attaches a backend for one statement, and sends the guard if the statement needs it.
+func (tr *translator) attachForStatement(info *sqlscan.Statement, sql string) error {
 	t := &tr.transaction
 	if err := tr.checkStatement(info); err != nil {
 		return err
@@ -113,13 +113,13 @@ func (tr *translator) admitStatement(info *sqlscan.Statement, sql string) error 
 		return err
 	}
 	// These cannot be replayed after they have begun.
-	isIrreversible := info.Kind == sqlscan.KindCopyIn || info.Kind == sqlscan.KindStandalone && !t.isExplicit
+	isIrreversible := info.Kind == sqlscan.KindCopyIn || info.Kind == sqlscan.KindStandalone && !t.isExplicit()
 	// A freeze waits for prepared transactions, so their ends must not wait for it.
-	if isIrreversible && !info.Flags.Has(sqlscan.FlagEndsPrepared) || t.isExplicit && !t.isReadOnly {
-		if err := tr.attacher.holdDuringCutover(); err != nil {
+	if isIrreversible && !info.Flags.Has(sqlscan.FlagEndsPrepared) || t.isExplicit() && !t.isReadOnly {
+		if err := tr.attacher.delayDuringCutover(); err != nil {
 			return err
 		}
-	} else if err := tr.attacher.holdBeforeFreeze(info); err != nil {
+	} else if err := tr.attacher.delayBeforeFreeze(info); err != nil {
 		return err
 	}
 	if err := tr.attacher.attachBackend(info); err != nil {
@@ -133,7 +133,7 @@ func (tr *translator) admitStatement(info *sqlscan.Statement, sql string) error 
 
 // checkStatement fails a statement that the router cannot serve correctly, and records the effects of any other.
 func (tr *translator) checkStatement(info *sqlscan.Statement) error {
-	mayPin := info.Flags.Has(sqlscan.FlagMayPin | sqlscan.FlagHidesSettingName)
+	mayPin := info.Flags.Has(sqlscan.FlagMayPin | unreadableEffects)
 	switch {
 	case tr.attacher.isRestricted() && (mayPin || info.Kind == sqlscan.KindLock || info.Kind.AccessesData() && info.Kind != sqlscan.KindSelect):
 		return tr.failStatement(newNoTenantError())

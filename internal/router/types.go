@@ -4,12 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/router/pool"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // maxKnownTypeCount bounds the OIDs that are remembered for one client and cell.
@@ -21,8 +20,8 @@ var errTypesUnknown = errors.New("the router cannot read the user-defined types 
 type typeTranslator struct {
 	attachment *attachment
 	shown      map[domain.CellName]*shownNumbers
-	// describedGroups has a group for each cell whose tables the client has seen in a description, in that order.
-	describedGroups []*pool.Group
+	// tableCells has the cell of each table that the client has seen in a description, by the value that it has seen.
+	tableCells map[uint32]domain.CellName
 	// transactionCount counts the session's finished transactions.
 	transactionCount uint32
 	// showsCellOIDs disables the translation.
@@ -35,9 +34,8 @@ type typeTranslator struct {
 	storedQueries map[sqlscan.StoredQueryName]*catalogQuery
 }
 
-// shownNumbers are those that a client has seen for the OIDs of one cell. A type keeps its number for that client when it is renamed or committed.
+// shownNumbers are those that a client has seen for the OIDs of one cell. A type keeps its number for that client when it is committed.
 type shownNumbers struct {
-	catalog     *pool.TypeCatalog
 	serverStart string
 	numbers     map[uint32]pool.TypeNumber
 	// oids omits the numbers that equal their OID.
@@ -86,40 +84,13 @@ func (t *typeTranslator) getShownNumbers() *shownNumbers {
 	cell, serverStart := t.attachment.group.Address.Name, t.getSnapshot().ServerStart
 	shown := t.shown[cell]
 	if shown == nil || shown.serverStart != serverStart {
-		shown = &shownNumbers{catalog: &t.attachment.group.Types, serverStart: serverStart, numbers: map[uint32]pool.TypeNumber{}, oids: map[pool.TypeNumber]shownOID{}}
+		shown = &shownNumbers{serverStart: serverStart, numbers: map[uint32]pool.TypeNumber{}, oids: map[pool.TypeNumber]shownOID{}}
 		if t.shown == nil {
 			t.shown = map[domain.CellName]*shownNumbers{}
-		}
-		for otherCell, other := range t.shown {
-			if otherCell != cell {
-				shown.inheritNumbers(t.getSnapshot(), other)
-			}
 		}
 		t.shown[cell] = shown
 	}
 	return shown
-}
-
-// inheritNumbers keeps the numbers that the client has seen on another cell, for the types that a migration has since given new ones.
-// Its prepared statements and codecs rely on them. snapshot is that of the cell of s.
-func (s *shownNumbers) inheritNumbers(snapshot *pool.TypeSnapshot, other *shownNumbers) {
-	// The other cell's snapshot can precede the migration.
-	getOtherSnapshot := sync.OnceValue(func() *pool.TypeSnapshot {
-		other.catalog.ReloadSnapshot()
-		return other.catalog.GetSnapshot()
-	})
-	for number, shown := range other.oids {
-		if !number.IsDerived() || snapshot.OIDs[number] != 0 || s.oids[number].oid != 0 {
-			continue
-		}
-		otherSnapshot := getOtherSnapshot()
-		if otherSnapshot == nil || otherSnapshot.ServerStart != other.serverStart {
-			return
-		}
-		if oid := snapshot.OIDs[otherSnapshot.Types[shown.oid].Number]; oid != 0 && s.numbers[oid] == 0 {
-			s.numbers[oid], s.oids[number] = number, shownOID{oid, shown.transactionCount}
-		}
-	}
 }
 
 // findType returns the zero value for a temporary type, or an uncommitted one that readUncommittedTypes has not found.
@@ -146,7 +117,7 @@ func (t *typeTranslator) translateForClient(oid uint32) uint32 {
 		if len(shown.numbers) == maxKnownTypeCount {
 			return uint32(number)
 		}
-		// The type can have taken the name of another.
+		// The type can replace a dropped one of the same name.
 		delete(shown.numbers, shown.oids[number].oid)
 		shown.numbers[oid] = number
 	}
@@ -159,6 +130,9 @@ func (t *typeTranslator) translateForClient(oid uint32) uint32 {
 func (t *typeTranslator) selectNumber(oid uint32) pool.TypeNumber {
 	if number := t.findType(oid).Number; number != 0 {
 		return number
+	}
+	if t.isTableOfOtherCell(oid) {
+		return t.assignTableNumber(oid)
 	}
 	// The OID of another object can equal the number of a type.
 	number := pool.TypeNumber(oid)
@@ -184,7 +158,7 @@ func (t *typeTranslator) translateForCell(value uint32) uint32 {
 	}
 	shown, isShown := t.getShownNumbers().oids[number]
 	oid := t.getSnapshot().OIDs[number]
-	// A transaction's snapshot can precede the passing of a name to another type.
+	// A transaction's snapshot can precede the replacement of a type by one of the same name.
 	if isShown && (oid == 0 || shown.transactionCount == t.transactionCount) {
 		return shown.oid
 	}

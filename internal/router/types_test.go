@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/pg"
 )
 
 func (f *fixture) describeType(conn *pgx.Conn, name string) uint32 {
@@ -69,7 +68,7 @@ func TestValuesThatEqualTheOIDOfATypeAreUnchanged(t *testing.T) {
 	require.Equal(t, number, f.queryText(conn, counterSQL+" AND n = "+number))
 }
 
-func TestClientKeepsTheNumberOfACommittedOrRenamedType(t *testing.T) {
+func TestClientKeepsTheNumberOfACommittedOrRecreatedType(t *testing.T) {
 	f := newFixture(t)
 	conn := f.connectClient("app@1")
 	f.executeSQL(conn, "BEGIN", "CREATE TYPE colour AS ENUM ()")
@@ -79,7 +78,7 @@ func TestClientKeepsTheNumberOfACommittedOrRenamedType(t *testing.T) {
 
 	f.executeSQL(conn, "BEGIN ISOLATION LEVEL REPEATABLE READ")
 	number := f.queryText(conn, "SELECT 'mood'::regtype::oid")
-	pgtest.Exec(t, f.cells[0].AppDSN, "ALTER TYPE mood RENAME TO old_mood; CREATE TYPE mood AS ENUM ('new')")
+	pgtest.Exec(t, f.cells[0].AppDSN, "DROP TYPE mood CASCADE; CREATE TYPE mood AS ENUM ('new')")
 	require.Equal(t, number, f.queryText(f.connectClient("app@1"), "SELECT 'mood'::regtype::oid"))
 	labelSQL := "SELECT min(enumlabel::text) FROM pg_enum WHERE enumtypid = " + number
 	require.Equal(t, "busy", f.queryText(conn, labelSQL))
@@ -154,5 +153,60 @@ func TestCompositeTypeNamesEqualThoseOfRegtype(t *testing.T) {
 	f := newFixture(t)
 	const attributes = ` a integer, b text[], c public.mood, d public.mood[], e "char", f bit, g character, h timestamp with time zone, i information_schema.sql_identifier`
 	f.executeSQL(f.admins[0], "CREATE TYPE public.sample AS ("+attributes+")")
-	require.Equal(t, "public.sample"+attributes, f.queryText(f.admins[0], "SELECT "+pg.TypeNameSQL+" FROM "+pg.UserTypesSQL+" WHERE typname = 'sample'"))
+	require.Equal(t, "public.sample"+attributes, f.queryText(f.admins[0], "SELECT cellshift.format_type_name('sample'::regtype)"))
+}
+
+// After each step's migration of both cells, newName has the numbers that name had before.
+func TestTypeKeepsItsNumberThroughRenames(t *testing.T) {
+	f := newFixture(t)
+	migrate := func(sql string) {
+		for _, cell := range f.cells {
+			pgtest.Exec(t, cell.AppDSN, sql)
+		}
+	}
+	getNumbers := func(name string) string {
+		f.stopRouter()
+		f.startRouter()
+		sql := fmt.Sprintf("SELECT ARRAY[oid, typarray] FROM pg_type WHERE oid = '%s'::regtype", name)
+		numbers := f.queryText(f.connectClient("app@1"), sql)
+		require.Equal(t, numbers, f.queryText(f.connectClient("app@3"), sql), "%s on the other cell", name)
+		return numbers
+	}
+	migrate(`CREATE VIEW summary AS SELECT 1; CREATE TYPE price AS (net int); CREATE DOMAIN feeling AS mood; CREATE TYPE span AS RANGE (subtype = int);
+		CREATE TABLE draft (); CREATE SCHEMA other; CREATE EXTENSION hstore`)
+	for _, step := range []struct{ name, migration, newName string }{
+		{"summary", "ALTER VIEW summary RENAME TO report", "report"},
+		{"draft", "ALTER TABLE draft RENAME TO old_draft; CREATE TABLE draft ()", "old_draft"},
+		{"draft", "DROP TABLE old_draft", "draft"},
+		{"price", "ALTER TYPE price ADD ATTRIBUTE tax int", "price"},
+		{"feeling", "ALTER TYPE mood RENAME TO temper; CREATE TYPE mood AS ENUM ()", "feeling"},
+		{"temper", "DROP TYPE mood; ALTER TYPE temper RENAME TO mood", "mood"},
+		{"span_multirange", "ALTER TYPE span_multirange SET SCHEMA other", "other.span_multirange"},
+		{"hstore", "ALTER TYPE price SET SCHEMA other; ALTER SCHEMA public RENAME TO shop", "shop.hstore"},
+	} {
+		expected := getNumbers(step.name)
+		migrate(step.migration)
+		require.Equal(t, expected, getNumbers(step.newName), step.migration)
+	}
+	require.Equal(t, "0", f.queryText(f.admins[0], "SELECT count(*) FROM cellshift.type_origin WHERE type NOT IN (SELECT oid FROM pg_type)"))
+}
+
+func TestLookupOfATableThatAnotherCellHasDescribedEndsTheSession(t *testing.T) {
+	f := newFixture(t)
+	describeTable := func(conn *pgx.Conn) uint32 {
+		description, err := conn.PgConn().Prepare(f.ctx, "", counterSQL, nil)
+		require.NoError(t, err)
+		return description.Fields[0].TableOID
+	}
+	const lookupSQL = "SELECT attname FROM pg_attribute WHERE attnum = 3 AND attrelid = "
+	constantClient, parameterClient := f.connectClient("app@1"), f.connectClient("app@1")
+	sourceOID := describeTable(constantClient)
+	require.Equal(t, sourceOID, describeTable(parameterClient))
+	require.Equal(t, "n", f.queryText(constantClient, fmt.Sprint(lookupSQL, sourceOID)))
+	f.moveTenant()
+	require.Equal(t, "n", f.queryText(constantClient, fmt.Sprint(lookupSQL, describeTable(constantClient))))
+	f.requireCode(pgerrcode.SerializationFailure, f.trySQL(constantClient, fmt.Sprint(lookupSQL, sourceOID)))
+	_, err := parameterClient.Exec(f.ctx, lookupSQL+"$1", sourceOID)
+	f.requireCode(pgerrcode.SerializationFailure, err)
+	require.True(t, constantClient.IsClosed() && parameterClient.IsClosed())
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
@@ -105,9 +105,9 @@ func (w *waitState) getRemainingWait() time.Duration {
 	return w.router.config.BufferTimeout*99/100 - w.getElapsed()
 }
 
-// getLongHoldDuration leaves a fifth of the buffer timeout for the cutover itself, so that a hold fails no request.
-func (w *waitState) getLongHoldDuration(route *routes.Route) time.Duration {
-	return min(route.GetLongHoldDuration(), w.router.config.BufferTimeout*4/5-w.getElapsed())
+// getLongDelayDuration leaves a fifth of the buffer timeout for the cutover itself, so that a hold fails no request.
+func (w *waitState) getLongDelayDuration(route *routes.Route) time.Duration {
+	return min(route.GetLongDelayDuration(), w.router.config.BufferTimeout*4/5-w.getElapsed())
 }
 
 // finishWait ends the request. isServed means that its last attempt has passed the guard, and has not failed.
@@ -189,12 +189,12 @@ func (w *waitState) selectNextCell(failed retry) time.Duration {
 	case failed.isBrief:
 		return maxBackoff
 	case failed.reason == retryHeld:
-		return failed.route.GetHoldDuration()
+		return failed.route.GetDelayDuration()
 	case failed.reason == retryHeldAsLong:
-		return w.getLongHoldDuration(failed.route)
+		return w.getLongDelayDuration(failed.route)
 	case failed.route == nil:
 		return backoff
-	case refusal.State == fence.StateFrozen && failed.route.GetHoldDuration() > 0:
+	case refusal.State == fence.StateFrozen && failed.route.GetDelayDuration() > 0:
 		// A route event ends the wait. Polling only covers its loss.
 		return maxBackoff
 	case failed.tenant != nil && elapsed > refreshDelay && refusal.State != fence.StateFrozen:
@@ -204,14 +204,14 @@ func (w *waitState) selectNextCell(failed retry) time.Duration {
 		w.router.pools.BreakTie(failed.tenant)
 	}
 	// The routed cell is still importing if a committed attempt was voided, and its source then serves the tenant.
-	mayBeVoided := refusal.State == fence.StateImporting && refusal.Tenant == failed.tenant.Key && !wasHinted && elapsed > refreshDelay
-	if (failed.hasTenantLeft || mayBeVoided) && refusal.Owner != failed.cell && w.router.routes.GetCell(refusal.Owner) != nil {
+	mayBeInvalidated := refusal.State == fence.StateImporting && refusal.Tenant == failed.tenant.Key && !wasHinted && elapsed > refreshDelay
+	if (failed.hasTenantLeft || mayBeInvalidated) && refusal.Owner != failed.cell && w.router.routes.GetCell(refusal.Owner) != nil {
 		w.cell, w.hintTenant, w.hintEpoch = refusal.Owner, failed.tenant, refusal.Epoch
 		if refusal.State == fence.StateForeign {
 			// That epoch can be a route's, which the owner need not have yet.
 			w.hintEpoch = 0
 		}
-		if !wasHinted && !mayBeVoided {
+		if !wasHinted && !mayBeInvalidated {
 			return 0
 		}
 	}

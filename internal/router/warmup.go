@@ -42,6 +42,9 @@ type warmUp struct {
 	mutex    sync.Mutex
 	workload pool.Workload
 	names    map[string]bool
+	// batch has the statements of workload at an earlier time. It is replaced from nextBatchTime on.
+	batch         pool.Workload
+	nextBatchTime time.Time
 }
 
 // warmer runs the warm-ups of the moving tenants that this router serves.
@@ -117,12 +120,15 @@ func (u *warmUp) signalChange() {
 	}
 }
 
-func (u *warmUp) getWorkload() pool.Workload {
+// getWorkload withholds the statements that follow a batch for delay, because each batch costs a hand-over of every backend.
+func (u *warmUp) getWorkload(delay time.Duration) pool.Workload {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	workload := u.workload
-	workload.Statements = maps.Clone(workload.Statements)
-	return workload
+	if u.batch.Version != u.workload.Version && !time.Now().Before(u.nextBatchTime) {
+		u.batch.Version, u.batch.Statements, u.nextBatchTime = u.workload.Version, maps.Clone(u.workload.Statements), time.Now().Add(delay)
+	}
+	u.batch.BackendCount = u.workload.BackendCount
+	return u.batch
 }
 
 func (w *warmer) runWarmUp(current *warmUp, user *auth.User) {
@@ -167,9 +173,9 @@ func (w *warmer) warmTarget(current *warmUp, user *auth.User, warmed map[*pool.B
 	if err != nil {
 		return false
 	}
-	workload := current.getWorkload()
+	workload := current.getWorkload(w.router.pools.GetWarmUpDelay())
 	if source := w.router.routes.GetCell(current.key.tenant.GetRoute().Cell); source != nil {
-		workload.BackendCount = min(workload.BackendCount, max(w.router.pools.GetGroup(source, user).CountBackends(), 1))
+		workload.BackendCount = min(workload.BackendCount, max(w.router.pools.GetGroup(source, user).CountNeededBackends(), 1))
 	}
 	isIdle = primary.Warm(workload, warmed)
 	group.Types.Preload()

@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 //go:embed catalog.sql
@@ -37,6 +37,7 @@ type relationRecord struct {
 	Unlogged           bool
 	Inherits           []uint32
 	IndexCount         int
+	DependsOnRowOrder  bool
 	// PartitionColumn is the first column of a range or list partition key, or empty.
 	PartitionColumn string
 }
@@ -151,6 +152,7 @@ func (catalog *catalog) addRelations(records []relationRecord) map[uint32]*relat
 			continue // a partition of an extension's table
 		}
 		root.Unlogged = root.Unlogged || record.Unlogged
+		root.DependsOnRowOrder = root.DependsOnRowOrder || record.DependsOnRowOrder
 		root.LockCount += 1 + record.IndexCount
 		root.partitionColumnNames = sliceutil.AppendDistinct(root.partitionColumnNames, record.PartitionColumn)
 		root.hasForeignPartition = root.hasForeignPartition || record.Kind == "f"

@@ -8,6 +8,8 @@ relation AS MATERIALIZED (
     FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
     WHERE (c.relkind IN ('r', 'p') OR c.relkind = 'f' AND c.relispartition) AND c.relpersistence <> 't'
         AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'cellshift')
+        -- The work tables of pg_repack.
+        AND NOT (n.nspname = 'repack' AND c.relname ~ '^(table|log)_[0-9]+$' AND EXISTS (SELECT FROM pg_catalog.pg_extension WHERE extname = 'pg_repack'))
         AND c.oid NOT IN (SELECT objid FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_class'::regclass
             AND refclassid = 'pg_catalog.pg_extension'::regclass AND deptype = 'e')
 ),
@@ -33,6 +35,8 @@ SELECT document, set_config('search_path', previous_path, true) FROM (
             SELECT json_agg(r) FROM (
                 SELECT oid::int8, nspname AS schema, relname AS name, relkind AS kind, relpersistence = 'u' AS unlogged, root::int8,
                     (SELECT count(*) FROM pg_catalog.pg_index WHERE indrelid = r.oid) AS indexcount,
+                    EXISTS (SELECT FROM pg_catalog.pg_index JOIN pg_catalog.pg_class i ON i.oid = indexrelid WHERE indrelid = r.oid
+                        AND (indisclustered OR i.relam = (SELECT oid FROM pg_catalog.pg_am WHERE amname = 'brin'))) AS dependsonroworder,
                     (SELECT attname FROM pg_catalog.pg_partitioned_table JOIN pg_catalog.pg_attribute ON attrelid = partrelid AND attnum = partattrs[0]
                         WHERE partrelid = r.oid AND partstrat <> 'h') AS partitioncolumn,
                     ARRAY(SELECT inhparent::int8 FROM pg_catalog.pg_inherits WHERE inhrelid = r.oid AND NOT relispartition ORDER BY inhseqno) AS inherits

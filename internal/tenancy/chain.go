@@ -37,6 +37,16 @@ func (table *Table) GetChain() (steps []ChainStep, isChain bool) {
 	return nil, false
 }
 
+// GetKeyChain returns the lookups that lead from a value of the column value to the tenant of the table's row with that key.
+// The result is nil if the table's rule is no chain, or if comparing the two columns needs a conversion.
+func (table *Table) GetKeyChain(key, value Column) []ChainStep {
+	steps, isChain := table.GetChain()
+	if !isChain || !key.HasPlainType() || !value.HasPlainType() || key.dataType.getClass() != value.dataType.getClass() {
+		return nil
+	}
+	return append([]ChainStep{{Table: table, Key: key, OwnerColumn: table.OwnerColumns[0]}}, steps...)
+}
+
 // ListRootLinks returns the links by which foreign keys tie every alternative of the table and of its ancestors to
 // a row of the root table. A row's tenant then has a root row. The result is nil if one foreign key is missing.
 func (schema *Schema) ListRootLinks(table *Table) (links []*ParentLink) {

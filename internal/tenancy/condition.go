@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // condition is a conditionRule bound to a column. Its values are in canonical form.
@@ -134,6 +134,7 @@ func restrictValue(predicate, value string) string {
 }
 
 func coalesceValues(values ...string) string {
+	values = slices.DeleteFunc(slices.Clone(values), func(value string) bool { return value == nullText })
 	switch len(values) {
 	case 0:
 		return nullText

@@ -11,14 +11,15 @@ import (
 
 // Config is a parsed tenancy file. It is immutable.
 type Config struct {
-	root               TableName
-	rootKey            columnReference
-	defaultColumns     []columnReference
-	tables             map[TableName]*tableRule
-	references         []referenceRule
-	allowedDifferences []string
-	globalHome         domain.CellName
-	sequences          []sequenceRule
+	root             TableName
+	rootKey          columnReference
+	defaultColumns   []columnReference
+	tables           map[TableName]*tableRule
+	references       []referenceRule
+	acknowledgements Acknowledgements
+	globalHome       domain.CellName
+	sequences        []sequenceRule
+	roles            Roles
 	// unresolvedKeys and unconfirmedGuesses are the open questions of a draft.
 	unresolvedKeys     []unresolvedKey
 	unconfirmedGuesses []unconfirmedGuess
@@ -38,6 +39,7 @@ type tableRule struct {
 	remap        bool
 	hidesUnowned bool
 	sharing      Sharing
+	options      SharedOptions
 	isolation    IsolationRule
 	alternatives []alternativeRule
 }
@@ -113,3 +115,6 @@ func (list *errorList) joinErrors() error {
 	}
 	return errors.Join(joined...)
 }
+
+// GetSignUpCells returns the patterns of sign_up_cells.
+func (config *Config) GetSignUpCells() Patterns { return config.acknowledgements.SignUpCells }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // Contradiction is a rule that reads a column as the key of one table, while a foreign key makes it the key of another.
@@ -29,7 +29,7 @@ func (schema *Schema) ListContradictions() (contradictions []Contradiction) {
 			}
 		}
 	}
-	return slices.Concat(contradictions, schema.partialKeys, schema.listUncopiedChildren())
+	return slices.Concat(contradictions, schema.partialKeys, schema.listUncopiedChildren(), schema.listCopyContradictions())
 }
 
 // getRuleTarget returns the column whose values the rule expects.

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // listUncopiedChildren returns a contradiction for each shared table that holds the children of copied or global rows.
-// A move copies an immutable or synchronized row because the tenant references it, and never follows a reference
+// Unless it copies all rows of a table, a move copies an immutable or synchronized row because the tenant references it, and never follows a reference
 // in the opposite direction, so the row would arrive without them. A table holds children if no reference leads
 // from a tenant to it, if its rows are deleted with the row that they reference, or if both tables
 // are copied by reference and tenants reference the parent directly.
@@ -21,7 +21,7 @@ func (schema *Schema) listUncopiedChildren() (contradictions []Contradiction) {
 			isCascading := isCopied && reference.ForeignKey != nil && reference.ForeignKey.OnDelete == ActionCascade
 			isPartial := isCopied && child.Kind == KindShared && slices.ContainsFunc(parent.ReferencedBy, func(other *Reference) bool { return other.Child.Kind == KindOwned })
 			if !isCopied && parent.Kind != KindGlobal || child == parent || child.Kind != KindShared && !child.IsAssigned ||
-				reference.AllowsDangling || !isCascading && !isPartial && slices.Contains(reachable, child) {
+				reference.AllowsDangling || child.CopiesAllRows() || !isCascading && !isPartial && slices.Contains(reachable, child) {
 				continue
 			}
 			contradictions = append(contradictions, Contradiction{
@@ -36,7 +36,7 @@ func (schema *Schema) listUncopiedChildren() (contradictions []Contradiction) {
 // listReachableTables returns the tables of which a move can transfer a row.
 func (schema *Schema) listReachableTables() []*Table {
 	reachable := slices.DeleteFunc(slices.Clone(schema.Tables), func(table *Table) bool {
-		return table.Kind != KindOwned || table.IsAssigned
+		return (table.Kind != KindOwned || table.IsAssigned) && !table.CopiesAllRows()
 	})
 	for index := 0; index < len(reachable); index++ {
 		table := reachable[index]

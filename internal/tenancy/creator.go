@@ -1,15 +1,15 @@
 package tenancy
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 )
-
-// HasCreators reports whether the fence records in cellshift.row_creator which tenant has inserted each row.
-func (table *Table) HasCreators() bool { return table.IsAssigned || table.Sharing == SharingImmutable }
 
 // GetCreatorRecordsSQL returns the FROM and WHERE clauses for the records of the table's rows that tenant has created, called cellshift_creator.
 func (table *Table) GetCreatorRecordsSQL(tenant domain.TenantKey) string {
@@ -29,12 +29,9 @@ func (table *Table) GetCreatorExpression(keySQL string, tenant domain.TenantKey)
 
 // GetRecordCreatorSQL returns a statement that makes tenant the creator of the rows of fromSQL, which has FROM and WHERE clauses and calls them alias.
 func (table *Table) GetRecordCreatorSQL(tenant domain.TenantKey, alias, fromSQL string) string {
-	key, ownRecords := table.GetAssignmentKey(alias), tenant
-	if table.IsAssigned { // Only the latest record counts, whereas each creator of an immutable row gets a copy.
-		ownRecords = ""
-	}
+	key := table.GetAssignmentKey(alias)
 	return fmt.Sprintf("INSERT INTO cellshift.row_creator (relation, key, tenant) SELECT DISTINCT %d::oid, %s, %s %s AND %s IS DISTINCT FROM %[3]s",
-		table.OID, key, pg.QuoteLiteral(tenant), fromSQL, table.GetCreatorExpression(key, ownRecords))
+		table.OID, key, pg.QuoteLiteral(tenant), fromSQL, table.GetCreatorExpression(key, ""))
 }
 
 // GetAssignedRoot returns the table if it is assigned, or else the assigned table to which its chain of only parent rules leads, or nil.
@@ -80,4 +77,44 @@ func ListBindingReferences(references []*Reference) (binding []*Reference) {
 		}
 	}
 	return binding
+}
+
+// GetUnattributedPredicate is true for the row called alias of an assigned table if nothing says which tenant needs it: it has no assignment and no
+// creator, no row of another kind of table leads to it, and it references no owned row, which it would follow.
+func (table *Table) GetUnattributedPredicate(alias string) string {
+	terms := []string{table.getUsedPredicate(alias, nil)}
+	for _, reference := range ListBindingReferences(table.References) {
+		// In a cycle every row references another.
+		if !reference.Parent.referencesTable(table, nil) {
+			terms = append(terms, reference.GetNamingPredicate(alias))
+		}
+	}
+	return "(" + strings.Join(terms, " OR ") + ") IS NOT TRUE"
+}
+
+// getUsedPredicate is true if the row called alias, or a row that references it, belongs to a tenant or to a table that is not shared. path has the tables that led here.
+func (table *Table) getUsedPredicate(alias string, path []*Table) string {
+	var terms []string
+	referrerAlias := "cellshift_user_" + strconv.Itoa(len(path))
+	path = append(slices.Clone(path), table)
+	for _, reference := range table.ReferencedBy {
+		child, isUsed := reference.Child, "true"
+		if slices.Contains(path, child) {
+			continue
+		} else if child.GetAssignedRoot() != nil {
+			isUsed = child.getUsedPredicate(referrerAlias, path)
+		}
+		terms = append(terms, ReferrerSearch{Reference: reference, Alias: referrerAlias, Condition: isUsed}.GetExistsPredicate(alias))
+	}
+	if table.IsAssigned {
+		terms = append(terms, table.GetCreatorExpression(table.GetAssignmentKey(alias), "")+" <> ''", table.GetOwnerExpression(alias)+" IS NOT NULL")
+	}
+	return "(" + cmp.Or(strings.Join(terms, " OR "), "false") + ")"
+}
+
+// referencesTable reports whether the table is other, or leads to it by references between assigned tables and their descendants.
+func (table *Table) referencesTable(other *Table, path []*Table) bool {
+	return table == other || !slices.Contains(path, table) && table.GetAssignedRoot() != nil && slices.ContainsFunc(table.References, func(reference *Reference) bool {
+		return reference.Parent.referencesTable(other, append(path, table))
+	})
 }

@@ -26,7 +26,7 @@ func ParseNewFile(file []byte) (*Config, error) {
 	if err := CheckFileSize(file); err != nil {
 		return nil, err
 	}
-	document, err := decodeDocument(file)
+	document, err := DecodeFile(file)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // GetGlobalHome returns the cell on which the global tables are writable, or "" if the file has no such table.

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // LoadSchema binds config to the catalog of the database behind querier, and reads the table sizes. Rules follow renamed tables, columns and labels.
@@ -25,9 +25,28 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 	}
 	follower := &columnFollower{catalog: catalog}
 	config = follower.followColumns(renames.renameTables(config))
+	schema, err := bindSchema(ctx, querier, config, catalog)
+	if err != nil {
+		return nil, err
+	}
+	schema.OpenQuestions = append(schema.OpenQuestions, follower.questions...)
+	return schema, schema.ReadSizes(ctx, querier)
+}
+
+// LoadDraftSchema is LoadSchema for a file with the current names, and without the sizes. It needs no privilege in the schema cellshift.
+func LoadDraftSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schema, error) {
+	catalog, err := loadCatalog(ctx, querier)
+	if err != nil {
+		return nil, err
+	}
+	return bindSchema(ctx, querier, config, catalog)
+}
+
+func bindSchema(ctx context.Context, querier pg.Querier, config *Config, catalog *catalog) (*Schema, error) {
 	binder := &binder{config: config, catalog: catalog, schema: &Schema{tablesByName: map[TableName]*Table{}, MissingRules: map[string][]OwnerAlternative{}}}
 	binder.schema.DefaultColumns = sliceutil.Map(config.defaultColumns, func(column columnReference) string { return column.name })
-	binder.schema.AllowedDifferences, binder.schema.GlobalHome = config.allowedDifferences, config.globalHome
+	binder.schema.Acknowledgements, binder.schema.GlobalHome = config.acknowledgements, config.globalHome
+	binder.schema.Roles = config.roles
 	if binder.bindRoot() {
 		binder.bindTables()
 		binder.checkAssignedParents()
@@ -41,9 +60,9 @@ func LoadSchema(ctx context.Context, querier pg.Querier, config *Config) (*Schem
 	if err != nil {
 		return nil, err
 	}
-	binder.schema.OpenQuestions = slices.Concat(binder.listOpenQuestions(), extensionQuestions, follower.questions)
+	binder.schema.OpenQuestions = slices.Concat(binder.listOpenQuestions(), extensionQuestions)
 	binder.schema.Sequences = newSequenceRules(config.sequences, binder.schema.RootKey)
-	return binder.schema, binder.schema.ReadSizes(ctx, querier)
+	return binder.schema, nil
 }
 
 // alternative is an alternativeRule bound to a table. That of an assigned table has no field set.
@@ -83,7 +102,7 @@ func (binder *binder) bindRoot() bool {
 		binder.addError(line, "root key %s has the nondeterministic collation %s, so a tenant has no canonical key", key.Name, key.Collation)
 		return false
 	}
-	binder.schema.Root, binder.schema.RootKey = root.Table, key
+	binder.schema.Root, binder.schema.RootKey, root.IsRoot = root.Table, key, true
 	return true
 }
 
@@ -183,6 +202,7 @@ func (binder *binder) findListedRule(relation *relation) *tableRule {
 // bindTable reports whether the rule classifies the table on this cell.
 func (binder *binder) bindTable(relation *relation, rule *tableRule) bool {
 	relation.Kind, relation.Remap, relation.Sharing, relation.rootKey = rule.kind, rule.remap, rule.sharing, binder.schema.RootKey
+	relation.SharedOptions = rule.options
 	if relation.hasForeignPartition && (rule.kind == KindOwned || rule.kind == KindShared || rule.kind == KindGlobal) {
 		binder.addError(rule.line, "table %s has a foreign table as a partition, whose writes cannot be fenced", relation.Name)
 	}

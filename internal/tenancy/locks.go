@@ -3,7 +3,7 @@ package tenancy
 import (
 	"slices"
 
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // SessionLockCount is one session's share of the server's lock table under the default max_locks_per_transaction.

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // selectArrayDDL defines a function that runs a query with the caller's privileges. The planner

@@ -49,7 +49,7 @@ func (parser *parser) parseUnresolvedKey(line int, values fields) {
 
 // parseDraftComments ignores a comment that it cannot parse, so that every stored file stays valid.
 func (parser *parser) parseDraftComments(file []byte) {
-	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), file) // decodeDocument has validated the encoding.
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), file) // DecodeFile has validated the encoding.
 	for index, line := range lineBreakPattern.Split(string(text), -1) {
 		var entry struct{ From, Column string }
 		if match := unresolvedCommentPattern.FindStringSubmatch(line); match != nil && yaml.Unmarshal([]byte(match[1]), &entry) == nil {

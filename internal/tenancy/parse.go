@@ -2,15 +2,13 @@ package tenancy
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // FileVersion is the value of `version` in a tenancy file.
@@ -19,7 +17,7 @@ const FileVersion = "1"
 // Parse reads a tenancy file in UTF-8, or in UTF-16 with a byte order mark.
 // The error gives the line and the cause of every mistake.
 func Parse(file []byte) (*Config, error) {
-	document, err := decodeDocument(file)
+	document, err := DecodeFile(file)
 	if err != nil {
 		return nil, err
 	}
@@ -33,28 +31,6 @@ func Parse(file []byte) (*Config, error) {
 		return nil, err
 	}
 	return parser.config, nil
-}
-
-// decodeDocument returns the only non-empty YAML document of file.
-func decodeDocument(file []byte) (*yaml.Node, error) {
-	decoder := yaml.NewDecoder(bytes.NewReader(file))
-	var content *yaml.Node
-	for {
-		var document yaml.Node
-		switch err := decoder.Decode(&document); {
-		case errors.Is(err, io.EOF) && content == nil:
-			return nil, &RuleError{Line: 1, Cause: "the file is empty: expected root, default_columns and tables"}
-		case errors.Is(err, io.EOF):
-			return content, nil
-		case err != nil:
-			return nil, describeSyntaxError(file, err)
-		case isNull(document.Content[0]):
-		case content != nil:
-			return nil, &RuleError{Line: document.Line, Cause: "a second YAML document starts here: expected one"}
-		default:
-			content = document.Content[0]
-		}
-	}
 }
 
 // describeSyntaxError names the causes for which the YAML decoder's message is obscure.
@@ -86,7 +62,8 @@ type parser struct {
 type fields map[string]*yaml.Node
 
 func (parser *parser) parseFile(document *yaml.Node) {
-	file := parser.parseFields(document, "the file", "version", "root", "default_columns", "global_home", "tables", "references", "sequences", "allowed_differences")
+	file := parser.parseFields(document, "the file", "version", "root", "default_columns", "global_home", "tables", "references", "sequences", GuardedRolesKey, UnguardedRolesKey, AllowedDifferencesKey, UniquePerCellKey, AllowedLogicalSlotsKey, TrustedOwnersKey,
+		UnorderedSequencesKey, SequenceLockTimeoutKey, SignUpCellsKey)
 	if file == nil {
 		return
 	}
@@ -100,14 +77,7 @@ func (parser *parser) parseFile(document *yaml.Node) {
 			parser.config.rootKey = parser.parseColumn(root["key"])
 		}
 	}
-	if node := file["allowed_differences"]; !isNull(node) {
-		for _, item := range listItems(node) {
-			if item.Kind != yaml.ScalarNode || item.Value == "" {
-				parser.addError(item.Line, `an entry of allowed_differences must be one quoted name, such as "table public.notes: owner"`)
-			}
-			parser.config.allowedDifferences = append(parser.config.allowedDifferences, item.Value)
-		}
-	}
+	parser.config.acknowledgements = parser.parseAcknowledgements(file)
 	if node := file["default_columns"]; !isNull(node) {
 		for _, item := range listItems(node) {
 			parser.config.defaultColumns = append(parser.config.defaultColumns, parser.parseColumn(item))
@@ -119,6 +89,7 @@ func (parser *parser) parseFile(document *yaml.Node) {
 		}
 	}
 	parser.parseGlobalHome(file["global_home"])
+	parser.config.roles = parser.parseRoles(file)
 	if node := file["references"]; !isNull(node) {
 		parser.parseReferences(node)
 	}
@@ -133,7 +104,7 @@ func (parser *parser) parseTableEntry(entry mappingEntry) {
 		return
 	}
 	if previous := parser.config.tables[name]; previous != nil {
-		parser.addError(entry.key.Line, "duplicate rule for table %s: the first is on line %d", name, previous.line)
+		parser.amendRule(entry, name, previous)
 		return
 	}
 	rule := &tableRule{line: entry.key.Line}
@@ -146,13 +117,16 @@ func (parser *parser) parseTableEntry(entry mappingEntry) {
 		return
 	}
 	subject := "the rule of " + name.String()
-	values := parser.parseFields(entry.value, subject, "column", "parent", "any_of", "when", "remap", "hide_unowned", "kind", "immutable", "synchronized", "on_isolate")
+	values := parser.parseFields(entry.value, subject, "column", "parent", "any_of", "when", "remap", "hide_unowned", "kind", "immutable", "copy", "unreferenced", "synchronized", "on_isolate")
 	switch {
 	case values == nil:
 	case values["on_isolate"] != nil && (values["kind"] == nil || values["kind"].Value != KindLocal.String()):
 		parser.addError(entry.value.Line, "%s has on_isolate without `kind: local`", subject)
 	case values["kind"] != nil:
 		parser.parseKindRule(values, subject, rule)
+		parser.parseSharedOptions(values, subject, rule)
+	case values["copy"] != nil || values["unreferenced"] != nil:
+		parser.addError(entry.value.Line, "%s has copy or unreferenced without `kind: shared`", subject)
 	case values["immutable"] != nil || values["synchronized"] != nil:
 		parser.addError(entry.value.Line, "%s has immutable or synchronized without `kind: shared`", subject)
 	default:

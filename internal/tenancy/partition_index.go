@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // PartitionIndex is a unique index or an exclusion constraint that covers one partition of a table.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // RowFilter returns a predicate, such as a key range, on the row called alias. Alias is a row of

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // Kind says how a move treats a table.
@@ -64,14 +64,15 @@ type Schema struct {
 	MissingRules map[string][]OwnerAlternative
 	// DefaultColumns has the names under default_columns, in order of precedence.
 	DefaultColumns []string
-	// AllowedDifferences has the patterns under allowed_differences.
-	AllowedDifferences []string
+	Acknowledgements
 	// GlobalHome is the result of Config.GetGlobalHome.
 	GlobalHome domain.CellName
 	// OpenQuestions are the parts of a draft that nobody has answered. They block a move.
 	OpenQuestions []OpenQuestion
 	// Sequences has the entries under sequences.
 	Sequences SequenceRules
+	// Roles has the entries under guarded_roles and unguarded_roles.
+	Roles Roles
 
 	tablesByName map[TableName]*Table
 	functions    []Function
@@ -105,12 +106,17 @@ type Table struct {
 	Remap       bool
 	Sharing     Sharing // of a shared table
 	Partitioned bool
+	SharedOptions
+	// IsRoot is true for Schema.Root.
+	IsRoot bool
 	// HidesUnowned is true if row security hides the fenced copies of tenants.
 	HidesUnowned bool
 	// IsAssigned is true for an exclusive shared table, whose rule reads cellshift.row_assignment.
 	IsAssigned bool
 	// Unlogged is true if the table or any of its partitions is unlogged.
 	Unlogged bool
+	// DependsOnRowOrder is true if the table or any of its partitions has a BRIN index or a clustered index.
+	DependsOnRowOrder bool
 	// Partitions has the descendants of a partitioned table, at every level.
 	Partitions []TableName
 	// LockCount is the number of relations that a query of the whole table locks: the table, its partitions and their indexes.

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"go.yaml.in/yaml/v3"
@@ -80,6 +81,31 @@ func (parser *parser) parseSequences(node *yaml.Node) {
 			parser.config.sequences = append(parser.config.sequences, rule)
 		}
 	}
+}
+
+// HasTenantSequences reports whether an entry under `sequences` has the rule tenant.
+func (config *Config) HasTenantSequences() bool {
+	return slices.ContainsFunc(config.sequences, func(rule sequenceRule) bool { return rule.kind == SequenceTenant })
+}
+
+// SequenceLockTimeoutKey is the top-level key of Acknowledgements.SequenceLockTimeout.
+const SequenceLockTimeoutKey = "sequence_lock_timeout"
+
+// The range of Acknowledgements.SequenceLockTimeout begins at its default.
+const (
+	DefaultSequenceLockTimeout = 500 * time.Millisecond
+	maxSequenceLockTimeout     = 5 * time.Second
+)
+
+func (parser *parser) parseSequenceLockTimeout(node *yaml.Node) time.Duration {
+	if isNull(node) {
+		return DefaultSequenceLockTimeout
+	}
+	timeout, err := time.ParseDuration(node.Value)
+	if err != nil || timeout < DefaultSequenceLockTimeout || timeout > maxSequenceLockTimeout {
+		parser.addError(node.Line, "invalid %s %q: expected a duration from %s to %s", SequenceLockTimeoutKey, node.Value, DefaultSequenceLockTimeout, maxSequenceLockTimeout)
+	}
+	return timeout
 }
 
 // SequenceRules classifies standalone sequences by name. Applications create such sequences at any time, so a Schema does not list them.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 func TestSequenceRulesMatchNames(t *testing.T) {

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // listExemptions returns the conditions under which the file says that a column of the table's rule leads to no tenant:
@@ -37,26 +38,36 @@ func (table *Table) GetNeedsOwnerPredicate(alias string) string {
 	return negateConditions(table.listExemptions(), alias)
 }
 
-// GetAwaitsParentPredicate is true if the row names, without a foreign key or `dangling: true`, an absent parent that the cell has not deleted within a day.
+// GetAwaitsParentPredicate is true if the row names, without `dangling: true`, an absent parent.
 func (table *Table) GetAwaitsParentPredicate(alias string) string {
 	terms := []string{"false"}
 	for _, link := range table.Parents {
 		if link.CanAwaitParent() {
-			terms = append(terms, restrictValue(link.namesParent(alias), fmt.Sprintf("%s AND NOT EXISTS (SELECT FROM cellshift.deleted_key WHERE key_digest = %s OFFSET 0)",
-				link.getAbsentParentPredicate(alias), link.GetKeyDigestExpression(link.GetParentValue(alias)))))
+			terms = append(terms, restrictValue(link.namesParent(alias), link.getAbsentParentPredicate(alias)))
 		}
 	}
 	return joinOr(terms...)
 }
 
-// CanAwaitParent reports whether the link has neither a foreign key nor `dangling: true`.
+// CanAwaitParent reports whether the link lacks `dangling: true`. A foreign key does not matter, since a write can skip it.
 func (link *ParentLink) CanAwaitParent() bool {
-	return !link.Enforced && !slices.ContainsFunc(link.Child.References, func(reference *Reference) bool { return reference.Link == link && reference.AllowsDangling })
+	return !slices.ContainsFunc(link.Child.References, func(reference *Reference) bool { return reference.Link == link && reference.AllowsDangling })
 }
 
 func (link *ParentLink) getAbsentParentPredicate(alias string) string {
 	const parentAlias = "cellshift_awaited"
 	return fmt.Sprintf("NOT EXISTS (SELECT FROM %s AS %s WHERE %s OFFSET 0)", link.Parent.GetRelation(), parentAlias, link.GetJoinCondition(alias, parentAlias))
+}
+
+// FormatViolationQuery selects one absent parent's key from the rows of relation, the link's child or a partition of it, that satisfy condition.
+// It omits the rows of an import, which can precede their parent. MATERIALIZED keeps the limit from selecting a plan that expects an early match.
+func (link *ParentLink) FormatViolationQuery(relation, alias, condition string) string {
+	return pg.FormatSQL(`WITH orphan AS MATERIALIZED (SELECT @value@::text FROM @child@ @alias@ WHERE @condition@ AND @value@ IS NOT NULL
+		AND NOT EXISTS (SELECT FROM @parent@ cellshift_parent WHERE @is_linked@)
+		AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.relation = @parent_name@ AND d.key = @value@::text)) TABLE orphan LIMIT 1`, pg.Operands{
+		"value": link.Column.Qualify(alias), "child": relation, "alias": alias, "condition": condition, "parent": link.Parent.GetRelation(),
+		"is_linked": link.GetJoinCondition(alias, "cellshift_parent"), "parent_name": pg.QuoteLiteral(link.Parent.Name.String()),
+	})
 }
 
 // GetOrphanedPredicate is true for a child whose parent is absent, if it needs an owner and has none. It omits GetCondition.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -78,7 +79,7 @@ func (dataType *dataType) getExactValue(valueSQL string) string {
 }
 
 var (
-	decimalPattern = regexp.MustCompile(`^-?[0-9]{1,100}(\.[0-9]{1,100})?$`)
+	getDecimalPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^-?[0-9]{1,100}(\.[0-9]{1,100})?$`) })
 	// timeLayouts are the forms in which sessions with pinned settings write the years 1 to 9999.
 	timeLayouts = map[uint32]string{
 		pgtype.DateOID: time.DateOnly, pgtype.TimestampOID: time.DateTime + ".999999", pgtype.TimestamptzOID: time.DateTime + ".999999+00",
@@ -96,7 +97,7 @@ func (column Column) IsKnownValidText(text string, isUTF8 bool) bool {
 	case class.isString():
 		return isUTF8 || utf8.RuneCountInString(text) == len(text)
 	case class == classNumeric:
-		return decimalPattern.MatchString(text)
+		return getDecimalPattern().MatchString(text)
 	case class == classUUID:
 		return uuidPattern.MatchString(text)
 	case class == classBoolean:

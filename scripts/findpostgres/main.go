@@ -7,7 +7,7 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/cellshift/cellshift/internal/pginstall"
+	"github.com/cellshift/cellshift/internal/pg/pginstall"
 )
 
 func main() {

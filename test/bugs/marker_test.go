@@ -68,7 +68,7 @@ func rewriteMarker(path string, result scriptResult) error {
 func checkResult(result scriptResult, markedLabels []string) error {
 	if result.exitCode == exitPassed && len(result.failedLabels) == 0 {
 		if len(markedLabels) > 0 {
-			return errors.New("the script passes: remove the marker, and its known issue in README.md")
+			return errors.New("the script passes: remove the marker, and its entry among the known issues")
 		}
 		return nil
 	}

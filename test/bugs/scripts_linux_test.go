@@ -21,12 +21,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local/freeport"
-	"github.com/cellshift/cellshift/internal/pginstall"
+	"github.com/cellshift/cellshift/internal/pg/pginstall"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
 const (
-	maxJobCount    = 24
 	portsPerScript = 40
 	scriptTimeout  = 7 * time.Minute
 	cleanupTimeout = 30 * time.Second
@@ -35,7 +34,7 @@ const (
 var (
 	runsScripts   = flag.Bool("scripts", false, "run the scripts")
 	writesMarkers = flag.Bool("write-markers", false, "write the labels of the failed assertions to each existing marker")
-	jobCount      = flag.Int("jobs", min(maxJobCount, runtime.GOMAXPROCS(0)*3/4), "the number of scripts that run at a time")
+	jobCount      = flag.Int("jobs", runtime.GOMAXPROCS(0)*3/2, "the most scripts that run at a time; each also needs a cluster slot")
 )
 
 func TestMain(m *testing.M) { testcluster.Main(m) }
@@ -94,6 +93,7 @@ func buildEnvironment(t *testing.T) []string {
 		"PATH="+binaryDirectory+":"+postgres.BinDirectory+":"+os.Getenv("PATH"),
 		"CELLSHIFT_PG_BIN="+postgres.BinDirectory,
 		"PYTHON="+cmp.Or(os.Getenv("PYTHON"), "/usr/bin/python3"), // The interpreter of Debian's python3-* packages.
+		"RELEASE_DIRECTORY="+os.Getenv("CELLSHIFT_RELEASES"),
 		"PYTHONDONTWRITEBYTECODE=1")
 }
 
@@ -101,6 +101,7 @@ func buildEnvironment(t *testing.T) []string {
 func runScript(t *testing.T, scriptPath string, environment []string) scriptResult {
 	scriptPath, err := filepath.Abs(scriptPath)
 	require.NoError(t, err)
+	testcluster.AcquireClusterSlot(t)
 	ports, err := freeport.Reserve(portsPerScript)
 	require.NoError(t, err)
 	t.Cleanup(ports.Release)

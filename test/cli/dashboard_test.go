@@ -113,7 +113,7 @@ func TestDashboardFindsMovesAndReportsFailures(t *testing.T) {
 	cluster.ExecOnCells(schemaSQL)
 	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO organizations VALUES ('c'), ('acme'), ('globex')")
 	longName := strings.Repeat("c", 127)
-	cluster.MustRun("tenancy", "apply", cluster.WriteFile("tenancy.yaml", tenancyFile))
+	cluster.MustRun("tenancy", "apply", cluster.WriteTenancyFile("tenancy.yaml", tenancyFile))
 	for index, name := range []string{"source", longName} {
 		cluster.MustRun("cell", "add", name, "--dsn", string(cluster.GetAdminDSN(index+1)))
 	}

@@ -42,7 +42,7 @@ func TestBatchRebalanceAndDrain(t *testing.T) {
 func TestAdministrationCommands(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	require.Equal(t, tenancyFile, cluster.MustRun("tenancy", "get"))
+	require.Equal(t, cluster.AddDefaultDeclarations(tenancyFile), cluster.MustRun("tenancy", "get"))
 
 	cluster.MustRun("settings", "set", "--max-moves", "7", "--cutover-window", "Mon-Fri 22:00-04:00")
 	require.Regexp(t, `(?s)max-moves +7\n.*Mon-Fri 22:00-04:00.*wal-budget +1\.0 GiB`, cluster.MustRun("settings", "set", "--wal-budget", "1GiB"))

@@ -47,7 +47,7 @@ func TestCellWideJobsSkipHiddenRows(t *testing.T) {
 		securitySQL = "SELECT concat(relrowsecurity, relforcerowsecurity, (SELECT count(*) FROM pg_policy)) FROM pg_class WHERE relname = 'notes'"
 	)
 	applyRule := func(rule string) []string {
-		return []string{"tenancy", "apply", cluster.WriteFile("tenancy.yaml", tenancyFile+"tables: {notes: "+rule+"}")}
+		return []string{"tenancy", "apply", cluster.WriteTenancyFile("tenancy.yaml", tenancyFile+"tables: {notes: "+rule+"}")}
 	}
 	source, target := cluster.GetAppDSN(1), cluster.GetAppDSN(2)
 	requireFailure(t, cluster, "hide_unowned and a parent rule", applyRule("{parent: {column: organization_id, table: organizations}, hide_unowned: true}")...)

@@ -3,16 +3,21 @@ package cli_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/pginstall"
+	"github.com/cellshift/cellshift/internal/pg/pginstall"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -157,4 +162,38 @@ func TestMigrateExcludesAMoverWhoseLeaseHasLapsed(t *testing.T) {
 	_, err = cluster.API.Operator.EndMigration(t.Context(), &cellshiftv1.EndMigrationRequest{Id: migration.GetId()})
 	require.NoError(t, err)
 	cluster.MustRun("move", "cutover", "acme")
+}
+
+// A client repeats a call on another controller after a slow probe, and cancels the transmission that loses.
+func TestFailedRetransmissionOfBeginMigrationKeepsTheRun(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	const runID = "run-1"
+	transmit := func() (body string) {
+		config := cluster.GetClientConfig()
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, config.Endpoints[0]+cellshiftv1connect.OperatorServiceBeginMigrationProcedure, strings.NewReader("{}"))
+		require.NoError(t, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + config.Token}, "Content-Type": {"application/json"}, apiclient.RequestIDHeader: {runID}}
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, response.Body.Close()) }()
+		content, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return string(content)
+	}
+	cluster.WaitUntil(func(context.Context) error {
+		if body := transmit(); !strings.Contains(body, runID) {
+			return fmt.Errorf("begin the migration: %s", body)
+		}
+		return nil
+	})
+	blocker := pgtest.Connect(t, cluster.GetAdminDSN(2))
+	_, err := blocker.Exec(t.Context(), "BEGIN; LOCK cellshift.open_migration IN SHARE MODE")
+	require.NoError(t, err)
+	require.Contains(t, transmit(), `"code"`)
+	_, err = blocker.Exec(t.Context(), "COMMIT")
+	require.NoError(t, err)
+
+	_, err = cluster.API.Operator.EndMigration(t.Context(), &cellshiftv1.EndMigrationRequest{Id: runID})
+	require.NoError(t, err, "the moves must have stayed paused")
 }

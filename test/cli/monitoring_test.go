@@ -56,4 +56,5 @@ func TestDocumentationAndAlertsMatchExportedMetrics(t *testing.T) {
 	require.Subset(t, documented, exported, "docs/monitoring.md lacks a metric")
 	require.Subset(t, exported, documented, "docs/monitoring.md names a metric that no role exports")
 	require.Subset(t, exported, readMetricNames("../../deploy/alerts.yaml"))
+	require.Subset(t, exported, readMetricNames("../../deploy/grafana.json"))
 }

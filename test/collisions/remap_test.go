@@ -31,6 +31,10 @@ tables:
     any_of:
       - {parent: {column: model, table: proj}, when: {kind: Project}}
       - {parent: {column: model, table: issue}, when: {kind: Issue}}
+references:
+  - {from: event, column: proj, to: proj, dangling: true}
+  - {from: upload, column: model, to: proj, when: {kind: Project}, dangling: true}
+  - {from: upload, column: model, to: issue, when: {kind: Issue}, dangling: true}
 `
 )
 
@@ -94,7 +98,7 @@ func TestRemapShiftsEveryReference(t *testing.T) {
 	// Verification finds and repairs a changed, a missing and an extra row, the last with an unshifted key.
 	pgtest.Exec(t, target, `SET session_replication_role = replica; SET cellshift.mover = on; ALTER TABLE proj DISABLE TRIGGER USER;
 		UPDATE proj SET name = 'corrupt' WHERE name = 'a20'; DELETE FROM proj WHERE name = 'a21'; INSERT INTO proj VALUES (65, 1, 'extra')`)
-	c.MustRun("tenancy", "apply", c.WriteFile("again.yaml", remapTenancy))
+	c.MustRun("tenancy", "apply", c.WriteTenancyFile("again.yaml", remapTenancy))
 	waitForValue(t, c, target, `SELECT array_agg(name ORDER BY name) = '{a20,a21}' FROM proj WHERE name IN ('a20', 'a21', 'corrupt', 'extra')`)
 
 	c.MustRun("move", "cutover", "1")

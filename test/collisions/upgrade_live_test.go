@@ -15,7 +15,7 @@ import (
 // Tenant 1 has a paused copy, tenant 2 a reverse job, and the backup is the earlier release's.
 func TestUpgradeOfALiveCluster(t *testing.T) {
 	t.Parallel()
-	for _, release := range []testcluster.Release{testcluster.Format2Release, testcluster.Format3Release, testcluster.Format4Release} {
+	for _, release := range []testcluster.Release{testcluster.Format2Release, testcluster.Format3Release, testcluster.Format4Release, testcluster.Format5Release} {
 		t.Run(string(release), func(t *testing.T) {
 			t.Parallel()
 			c := startRelease(t, release, `INSERT INTO proj VALUES (5, 2); INSERT INTO note VALUES (5, 5);

@@ -89,6 +89,7 @@ func TestPurgedTenantReturnsToItsOutdatedSharedRows(t *testing.T) {
 	c.MustRun("move", "purge", "1")
 	pgtest.Exec(t, c.GetTenantDSN(1, "1"), `UPDATE users SET password = upper(password); UPDATE avatar SET image = 'new'`)
 	upgradeCluster(t, c, func() {})
+	c.ApplyDefaultDeclarations()
 
 	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO seat VALUES (2, 1)`)
 	require.Contains(t, c.Run("move", "plan", "1", "--to", "cell-1").Stdout, "users_pkey", "a row that a resident uses is not replaced")
@@ -132,7 +133,7 @@ func TestUpgradedMoveContinuesWhenItsCommonRowsBecomeGlobal(t *testing.T) {
 	c.WaitForMove(movingTenant, func(move *cellshiftv1.Move) bool {
 		return strings.Contains(move.GetWaitingFor(), "public.users: global")
 	})
-	c.MustRun("tenancy", "apply", c.WriteFile("tenancy.yaml", "root: {table: org, key: id}\ndefault_columns: [org]\nglobal_home: cell-1\ntables: {users: global, avatar: global}"))
+	c.MustRun("tenancy", "apply", c.WriteTenancyFile("tenancy.yaml", "root: {table: org, key: id}\ndefault_columns: [org]\nglobal_home: cell-1\ntables: {users: global, avatar: global}"))
 	pgtest.Exec(t, c.GetAppDSN(1), `UPDATE users SET password = 'A' WHERE id = 1`)
 	c.MustRun("move", "cutover", "1")
 	c.MustRun("move", "purge", "1")

@@ -2,6 +2,7 @@ package collisions
 
 import (
 	"context"
+	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -10,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -34,7 +35,7 @@ func startRelease(t *testing.T, release testcluster.Release, sourceSQL string, i
 		c.RegisterCells(danglingTenancy)
 		return c
 	}
-	c.MustRun("tenancy", "apply", c.WriteFile("tenancy.yaml", danglingTenancy))
+	c.MustRun("tenancy", "apply", c.WriteTenancyFile("tenancy.yaml", danglingTenancy))
 	for index, name := range []string{"cell-1", "cell-2"} {
 		pgtest.Exec(t, c.GetAdminDSN(index+1), `CREATE ROLE cellshift LOGIN REPLICATION BYPASSRLS PASSWORD 'unprivileged';
 			GRANT app, pg_read_all_stats TO cellshift; GRANT CREATE ON DATABASE app TO cellshift;
@@ -77,6 +78,20 @@ func upgradeCluster(t *testing.T, c *testcluster.Cluster, afterStep func()) {
 		c.MustRun("move", "resume", "1")
 	}
 	waitForCurrentFence(t, c, 2)
+	for cellNumber := 1; cellNumber <= 2; cellNumber++ {
+		// The controllers replace the event triggers only with a superuser's DSN.
+		if !pgtest.QueryValue[bool](t, c.GetAdminDSN(cellNumber), "SELECT EXISTS (SELECT FROM pg_event_trigger)") {
+			waitForCurrentFence(t, c, cellNumber)
+			pgtest.Exec(t, c.GetAdminDSN(cellNumber), "SELECT cellshift.create_event_triggers()")
+			waitForCurrentFence(t, c, cellNumber) // The fence's definition depends on the event triggers.
+		}
+		c.WaitUntil(func(context.Context) error {
+			if !pgtest.QueryValue[bool](t, c.GetAdminDSN(cellNumber), "SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cellshift_ddl_command_end' AND evttags IS NULL)") {
+				return fmt.Errorf("cell %d lacks this release's event triggers", cellNumber)
+			}
+			return nil
+		})
+	}
 }
 
 // waitForCurrentFence waits until every table of a cell has this release's definition and triggers.

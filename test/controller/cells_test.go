@@ -40,7 +40,7 @@ func TestRegistrationOfTenantsTablesAndCells(t *testing.T) {
 	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO organizations VALUES (22); INSERT INTO labels VALUES (1, 22)`)
 	c.MustRun("move", "start", "22", "--to", "cell-2", "--wait")
 	require.Equal(t, 1, pgtest.QueryValue[int](t, c.GetAppDSN(2), `SELECT count(*) FROM labels`))
-	requireFailure(t, c, "cannot change", "tenancy", "apply", c.WriteFile("other.yaml", "root: {table: public.labels, key: id}\n"))
+	requireFailure(t, c, "cannot change", "tenancy", "apply", c.WriteTenancyFile("other.yaml", "root: {table: public.labels, key: id}\n"))
 
 	t.Log("a removed cell keeps no object, and its tenants can move after it is added again")
 	requireFailure(t, c, "move purge", "cell", "remove", "cell-2")

@@ -13,7 +13,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/pginstall"
+	"github.com/cellshift/cellshift/internal/pg/pginstall"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -29,7 +29,7 @@ func TestCellAddKeepsSubscriptionsAndDumpsWorking(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.WithSingleNodes())
 	seedCells(t, c)
-	c.MustRun("tenancy", "apply", c.WriteFile("tenancy.yaml", tenancyFile))
+	c.MustRun("tenancy", "apply", c.WriteTenancyFile("tenancy.yaml", tenancyFile))
 	pgtest.Exec(t, c.GetAdminDSN(1), "CREATE PUBLICATION analytics FOR ALL TABLES")
 	pgtest.Exec(t, c.GetAdminDSN(2), "CREATE SUBSCRIPTION analytics CONNECTION "+pg.QuoteLiteral(c.GetAdminDSN(1))+" PUBLICATION analytics WITH (copy_data = false)")
 	addCommand := []string{"cell", "add", "cell-1", "--dsn", string(c.GetAdminDSN(1))}

@@ -18,7 +18,7 @@ func TestDuplicateTenantKeys(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.WithSingleNodes())
 	seedCells(t, c)
-	c.MustRun("tenancy", "apply", c.WriteFile("tenancy.yaml", tenancyFile))
+	c.MustRun("tenancy", "apply", c.WriteTenancyFile("tenancy.yaml", tenancyFile))
 	c.MustRun("cell", "add", "cell-1", "--dsn", string(c.GetAdminDSN(1)))
 
 	t.Log("cell add refuses a duplicate, also of a key that is not registered yet, and changes nothing")

@@ -96,7 +96,7 @@ func TestTenancyFileIsCheckedAgainAfterACommit(t *testing.T) {
 	c.ExecOnCells("CREATE TABLE labels (id int PRIMARY KEY, organization_id bigint, payer_id bigint)")
 	c.RegisterCells(tenancyFile)
 	pgtest.Exec(t, c.GetAppDSN(1), "INSERT INTO labels VALUES (1, 2, 1)")
-	file := c.WriteFile("payer.yaml", tenancyFile+"tables:\n  public.labels: {column: payer_id}\n")
+	file := c.WriteTenancyFile("payer.yaml", tenancyFile+"tables:\n  public.labels: {column: payer_id}\n")
 	c.ArmFailpoint("controller-1", "controller/before-store-tenancy", "sleep=20s")
 	results := make(chan testcluster.Result, 1)
 	go func() { results <- c.Run("tenancy", "apply", file) }()
@@ -105,13 +105,29 @@ func TestTenancyFileIsCheckedAgainAfterACommit(t *testing.T) {
 	require.Contains(t, (<-results).Stderr, "cannot change")
 }
 
+func TestTenancyCheckIsRepeatedAfterItsSessionIsTerminated(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.WithSingleNodes())
+	seedCells(t, c)
+	file := c.WriteTenancyFile("tenancy.yaml", tenancyFile)
+	c.MustRun("tenancy", "apply", file)
+	c.MustRun("cell", "add", "cell-1", "--dsn", string(c.GetAdminDSN(1)))
+	c.ArmFailpoint("controller-1", "controller/before-check-tenancy", "sleep=3s")
+	results := make(chan testcluster.Result, 1)
+	go func() { results <- c.Run("tenancy", "apply", file) }()
+	c.WaitForFailpoint("controller/before-check-tenancy")
+	pgtest.Exec(t, c.GetAdminDSN(1), "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'cellshift' AND pid <> pg_backend_pid()")
+	result := <-results
+	require.Zero(t, result.ExitCode, result.Stderr)
+}
+
 func TestAttemptUnderAnEarlierTenancyFileIsAborted(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, testcluster.WithSingleNodes(), testcluster.WithArguments(local.RoleController, "--cutover-timeout", "1m"))
 	c.ArmFailpoint("mover-1", "cutover/before-commit", "sleep=10s")
 	c.MustRun("move", "start", "1", "--to", "cell-2")
 	c.WaitForFailpoint("cutover/before-commit")
-	c.MustRun("tenancy", "apply", c.WriteFile("later.yaml", tenancyFile+"# A later version.\n"))
+	c.MustRun("tenancy", "apply", c.WriteTenancyFile("later.yaml", tenancyFile+"# A later version.\n"))
 	c.MustRun("move", "wait", "1")
 	require.False(t, c.GetMove("1").GetAttempts()[0].GetCommitted())
 	requireOnlyOwner(t, c, "1", 2)
@@ -169,7 +185,7 @@ func TestLatestOldCopyIsPromotedWhenTheOwnerIsLostWithTheAuthority(t *testing.T)
 	c.Kill("cell-2")
 	wipeController(t, c, "controller-1")
 	c.Restart("controller-1")
-	c.MustRun("tenancy", "apply", c.WriteFile("tenancy.yaml", tenancyFile))
+	c.MustRun("tenancy", "apply", c.WriteTenancyFile("tenancy.yaml", tenancyFile))
 	c.MustRun("cell", "add", "cell-1", "--dsn", string(c.GetAdminDSN(1)))
 	requireFailure(t, c, "no registered cell has", "move", "revert", "99", "--accept-lost-writes")
 	c.MustRun("move", "revert", "1", "--accept-lost-writes")

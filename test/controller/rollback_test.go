@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
@@ -23,7 +23,7 @@ func TestRestoreAndReconciliationKeepTheWritesAfterAVoidedCommit(t *testing.T) {
 	source, target := pgtest.Connect(t, c.GetAdminDSN(1)), pgtest.Connect(t, c.GetAdminDSN(2))
 	sealed, err := fence.GetStatus(t.Context(), source, "1")
 	require.NoError(t, err)
-	require.NoError(t, fence.VoidAttempt(t.Context(), target, "1", 1, sealed.Attempt, "cell-1"))
+	require.NoError(t, fence.RecordAbort(t.Context(), target, "1", 1, sealed.Attempt, "cell-1"))
 	require.NoError(t, fence.Unseal(t.Context(), source, "1", 1, sealed.Attempt))
 	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO notes (organization_id) VALUES (1)`)
 	require.Contains(t, c.Run("cell", "remove", "cell-1", "--force").Stderr, "a cutover on cell cell-1 is not completed")

@@ -165,8 +165,7 @@ func TestMutualTLSOnTheAPIAndBetweenPeers(t *testing.T) {
 	require.NoError(t, process.WaitUntil(ctx, func() error { return listMembers(endpoints[0], files) }))
 }
 
-func TestControllersUseAnExternalEtcd(t *testing.T) {
-	t.Parallel()
+func newExternalEtcdConfig(t *testing.T) *embed.Config {
 	ports, err := freeport.Reserve(2)
 	require.NoError(t, err)
 	t.Cleanup(ports.Release)
@@ -176,6 +175,12 @@ func TestControllersUseAnExternalEtcd(t *testing.T) {
 	config.ListenPeerUrls = types.MustNewURLs([]string{"http://" + freeport.FormatAddress(ports.First+1)})
 	config.AdvertiseClientUrls, config.AdvertisePeerUrls = config.ListenClientUrls, config.ListenPeerUrls
 	config.InitialCluster = config.InitialClusterFromName(config.Name)
+	return config
+}
+
+func TestControllersUseAnExternalEtcd(t *testing.T) {
+	t.Parallel()
+	config := newExternalEtcdConfig(t)
 	etcd, err := embed.StartEtcd(config)
 	require.NoError(t, err)
 	t.Cleanup(etcd.Close)

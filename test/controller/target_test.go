@@ -65,7 +65,7 @@ func TestCutoverWaitsForEqualDefinitions(t *testing.T) {
 
 	t.Log("a difference fails the start, and the remedy's line allows it")
 	requireFailure(t, c, `allowed_differences: ["view public.monitor"]`, "move", "start", "1", "--to", "cell-2", "--wait")
-	c.MustRun("tenancy", "apply", c.WriteFile("allowed.yaml", tenancyFile+`allowed_differences: ["view public.monitor"]`))
+	c.MustRun("tenancy", "apply", c.WriteTenancyFile("allowed.yaml", tenancyFile+`allowed_differences: ["view public.monitor"]`))
 	require.Contains(t, c.MustRun("move", "plan", "1", "--to", "cell-2"), "REFRESH MATERIALIZED VIEW public.totals")
 
 	t.Log("a difference that appears after the last comparison aborts the attempt")

@@ -39,7 +39,7 @@ create_organization("acme", "alice", "bob"); create_organization("globex", "caro
 Membership.objects.create(organization=Organization.objects.get(slug="globex"), user=User.objects.get(username="alice"), is_admin=True)`)
 	draft := c.MustRun("tenancy", "infer", "--dsn", string(c.GetAdminDSN(1)), "--root", "tracker_organization", "--key", "slug")
 	require.Contains(t, draft, "public.auth_user: global")
-	c.RegisterCells(draft)
+	c.RegisterGuardedCells(draft)
 	serverURL := startServer(t, c, "GLOBAL_HOME=cell-1")
 
 	var isStopped atomic.Bool
@@ -86,15 +86,16 @@ Membership.objects.create(organization=Organization.objects.get(slug="globex"), 
 		require.Len(t, notes, len(expected)+2)
 		require.Subset(t, notes, expected)
 	}
-	require.Equal(t, signUpCount.Load()+2, pgtest.QueryValue[int64](t, c.GetAppDSN(2), "SELECT count(*) FROM tracker_membership"))
-	c.ExecOnCells(validateForeignKeysSQL)
+	require.Equal(t, signUpCount.Load()+2, pgtest.QueryValue[int64](t, c.GetUnguardedDSN(2), "SELECT count(*) FROM tracker_membership"))
+	validateForeignKeys(t, c)
 
 	deleteAccount(t, c, serverURL, alice)
 }
 
 // deleteAccount follows the remedy of a refused deletion, and then deletes user, who has rows in both organizations, while the home has an old copy.
 func deleteAccount(t *testing.T, c *testcluster.Cluster, serverURL string, user *browser) {
-	other := newBrowser(serverURL, "acme", "user1")
+	// The ORM's cascade reads tenants' tables on the home, so a guarded session would not reach the deletion.
+	other := newBrowser(startServer(t, c, "GLOBAL_HOME=cell-1", "DATABASE_URL="+string(c.GetRouterDSN(1))+"&options=-c%20role%3Dnone"), "acme", "user1")
 	require.NoError(t, other.call(t.Context(), "profile", nil, nil))
 	status, refusal, err := other.send(t.Context(), "delete-account", nil)
 	require.NoError(t, err)
@@ -122,7 +123,7 @@ func deleteAccount(t *testing.T, c *testcluster.Cluster, serverURL string, user 
 		require.NoError(t, newBrowser(serverURL, slug, strings.Split(expected[0], ":")[0]).call(t.Context(), "notes", nil, &notes))
 		require.ElementsMatch(t, expected, notes)
 	}
-	c.ExecOnCells(validateForeignKeysSQL)
+	validateForeignKeys(t, c)
 }
 
 // switchOrganization returns the same session for the paths of another organization.
@@ -160,4 +161,10 @@ func signUpAndJoin(ctx context.Context, user *browser) error {
 	return cmp.Or(user.expectStatus(ctx, http.StatusOK, "sign-up", form), user.expectStatus(ctx, http.StatusOK, "join", form),
 		user.switchOrganization("globex").expectStatus(ctx, http.StatusConflict, "sign-up", form),
 		user.expectStatus(ctx, http.StatusOK, "login", form), user.expectStatus(ctx, http.StatusOK, "profile", nil))
+}
+
+func validateForeignKeys(t *testing.T, c *testcluster.Cluster) {
+	for index := range c.Cells {
+		pgtest.Exec(t, c.GetUnguardedDSN(index+1), validateForeignKeysSQL)
+	}
 }

@@ -39,6 +39,8 @@ func TestTenantsMoveAndRevertUnderTraffic(t *testing.T) {
 	c := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithArguments(local.RoleRouter, "--default-cell", "cell-1"))
 	runManage(t, c.GetAppDSN(1), "migrate")
 	runManage(t, c.GetAppDSN(2), "migrate")
+	// A remap does not shift the keys of a shared table.
+	pgtest.Exec(t, c.GetAppDSN(2), "SELECT setval('auth_user_id_seq', 1000)")
 	for _, seeded := range organizations {
 		runManage(t, c.GetAppDSN(seeded.cellNumber), "shell", "-c",
 			fmt.Sprintf("from tracker.seed import *; create_organization(%q, %q, %q)", seeded.slug, seeded.admin, seeded.member))
@@ -51,14 +53,13 @@ func TestTenantsMoveAndRevertUnderTraffic(t *testing.T) {
 	serverURL := startServer(t, c)
 	traffic := startTraffic(t, serverURL)
 
-	t.Log("the draft alone refuses to give the tenant to the target's user 1")
+	t.Log("the draft alone refuses the colliding IDs")
 	refusal := c.Run("move", "start", "acme", "--to", "cell-2", "--wait")
 	require.Equal(t, 1, refusal.ExitCode)
-	require.Contains(t, refusal.Stderr, "auth_user_pkey")
+	require.Contains(t, refusal.Stderr, "tracker_organization_pkey")
 	require.Contains(t, refusal.Stderr, "`remap: true`")
 	marked := regexp.MustCompile(`(?m)^(  public\.\w+: \{.*)\}`).ReplaceAllString(draft, "$1, remap: true}")
-	marked = regexp.MustCompile(`(?m)^(  public\.auth_user:) shared`).ReplaceAllString(marked, "$1 {kind: shared, remap: true}")
-	c.MustRun("tenancy", "apply", c.WriteFile("remap.yaml", marked))
+	c.MustRun("tenancy", "apply", c.WriteTenancyFile("remap.yaml", marked))
 
 	for index, policy := range []string{"remap", "isolate"} {
 		moved := organizations[index]

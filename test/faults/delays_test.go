@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const (

@@ -64,7 +64,7 @@ func newEnvironment(t *testing.T, options environmentOptions) *environment {
 	})
 	e.tenant = workload.GetTenantKey(e.dataset.MovingTenants[0])
 	require.NoError(t, e.dataset.Seed(t.Context(), e.listAppDSNs()))
-	e.RegisterCells(string(e.dataset.GetTenancyFile()))
+	e.RegisterGuardedCells(string(e.dataset.GetTenancyFile()))
 
 	var err error
 	e.traffic, err = workload.NewTraffic(e.dataset, t.TempDir())

@@ -5,7 +5,7 @@ package faults
 import (
 	"slices"
 
-	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 var (

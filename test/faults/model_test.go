@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/history"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/local/workload"
@@ -65,7 +66,7 @@ func (e *environment) waitForService(clients *workload.Group) {
 }
 
 func (e *environment) queryTenantValue(cellNumber int, sql string) int64 {
-	conn := pgtest.Connect(e.t, e.GetAppDSN(cellNumber))
+	conn := pgtest.Connect(e.t, e.GetUnguardedDSN(cellNumber))
 	defer pg.Close(conn)
 	var value int64
 	require.NoError(e.t, conn.QueryRow(e.t.Context(), sql, int64(e.dataset.MovingTenants[0])).Scan(&value))
@@ -112,7 +113,7 @@ func (e *environment) checkModel() *history.Report {
 	e.requestChange(e.API.Operator.PurgeMove)
 	e.WaitForPhase(e.tenant, cellshiftv1.Phase_PHASE_DONE)
 
-	report, err := e.traffic.Check(e.t.Context(), e.listAppDSNs())
+	report, err := e.traffic.Check(e.t.Context(), []domain.DSN{e.GetUnguardedDSN(1), e.GetUnguardedDSN(2)})
 	require.NoError(e.t, err)
 	require.NoError(e.t, report.GetError())
 	require.Zero(e.t, report.ForeignRowCount, "rows remain on the cell that does not own them")
@@ -127,12 +128,12 @@ func (e *environment) checkModel() *history.Report {
 	return report
 }
 
-// requireWritesRefused sends a write that names no tenant straight to a cell.
+// requireWritesRefused sends a write that names no tenant straight to a cell, as an unguarded role would.
 func (e *environment) requireWritesRefused(cellNumber int) {
-	conn := pgtest.Connect(e.t, e.GetAppDSN(cellNumber))
+	conn := pgtest.Connect(e.t, e.GetUnguardedDSN(cellNumber))
 	defer pg.Close(conn)
 	var err error
-	// An UPDATE that races a round matches no row. That is the open bug of test/bugs/documented/direct-write-without-match-succeeds-on-old-cell.sh.
+	// An UPDATE that races a round matches no row, which only a guard would refuse.
 	e.WaitUntil(func(ctx context.Context) error {
 		err = conn.QueryRow(ctx, "UPDATE organizations SET id = id WHERE id = $1 RETURNING id", int64(e.dataset.MovingTenants[0])).Scan(nil)
 		if errors.Is(err, pgx.ErrNoRows) {

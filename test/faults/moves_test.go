@@ -64,7 +64,7 @@ func (e *environment) callUntilAvailable(call func(context.Context) error) {
 // waitForCutover waits until the move has finished, and requires that exactly one cutover took effect.
 // expectedEpoch does not include the two epochs of each commit that was rolled back.
 func (e *environment) waitForCutover(expectedEpoch int64) *cellshiftv1.Move {
-	move := e.WaitForPhase(e.tenant, cellshiftv1.Phase_PHASE_MOVED)
+	move := e.WaitForPhaseAfterFaults(e.tenant, cellshiftv1.Phase_PHASE_MOVED)
 	route := e.GetRoute(e.tenant)
 	rollbackCount := countRollbacks(move)
 	require.Equal(e.t, expectedEpoch+2*int64(rollbackCount), route.GetEpoch())

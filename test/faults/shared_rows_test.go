@@ -31,7 +31,7 @@ var contentionTimes = []contentionTime{contentionBeforeMove, contentionDuringCop
 // is refused and the tenant moves, or it is kept and the move fails. The row is private again when the call returns.
 func (e *environment) runContendedMove(moment contentionTime, delay time.Duration) (hasMoved bool) {
 	source, epoch := e.getOwner(), e.GetRoute(e.tenant).GetEpoch()+1
-	conn := pgtest.Connect(e.t, e.GetAppDSN(source))
+	conn := pgtest.Connect(e.t, e.GetUnguardedDSN(source))
 	defer pg.Close(conn)
 	switch moment {
 	case contentionDuringCopy:

@@ -90,10 +90,10 @@ func TestNeighbourCanUseAPurgedKey(t *testing.T) {
 func TestTableBecomesImmutableDuringAMove(t *testing.T) {
 	t.Parallel()
 	app := sharedApplication
-	app.rules = "  users: shared\n  plans: reference\n"
+	app.rules = "  users: {kind: shared, unreferenced: stay}\n  plans: reference\n"
 	app.sourceRows += "; DELETE FROM memberships WHERE id = 5"
 	f := newFixture(t, app)
-	exclusiveFile, immutableFile := f.WriteFile("exclusive.yaml", baseTenancyFile+app.rules), f.WriteFile("immutable.yaml", baseTenancyFile+sharedApplication.rules)
+	exclusiveFile, immutableFile := f.WriteTenancyFile("exclusive.yaml", baseTenancyFile+app.rules), f.WriteTenancyFile("immutable.yaml", baseTenancyFile+sharedApplication.rules)
 	targetRows := f.listApplicationRows(target)
 
 	f.startReadyMove()

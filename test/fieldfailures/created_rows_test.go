@@ -19,22 +19,26 @@ func TestCreatedRowsTravelUnlessANeighbourUsesThem(t *testing.T) {
 	f.requireRows(source, creatorRows, "(20)", "(21)", "(22)", "(23)", "(24)", "(27)")
 	f.startReadyMove()
 
-	// These transactions name no tenant. The first writes the tenant's row after its inserts, and the last is a migration.
-	f.execSQL(source, "INSERT INTO users VALUES (31, NULL, NULL), (32, NULL, 5); UPDATE memberships SET user_id = 1 WHERE id = 1")
-	f.execSQL(source, "INSERT INTO users VALUES (33); UPDATE memberships SET user_id = 5 WHERE id = 5")
-	f.execSQL(source, "LOCK users IN SHARE MODE; INSERT INTO users VALUES (34); UPDATE memberships SET user_id = 1 WHERE id = 1")
+	f.execThroughRouter("INSERT INTO users VALUES (31)")
+	f.execSQL(source, "INSERT INTO users VALUES (32); UPDATE memberships SET user_id = 1 WHERE id = 1")
 	f.finishMove()
 	f.runMoveCommand("purge")
 	const laterUsers = "SELECT id FROM users WHERE id BETWEEN 6 AND 40"
 	f.requireRows(target, laterUsers, "(6)", "(20)", "(21)", "(27)", "(31)")
 	f.requireRows(target, "SELECT secret FROM tokens WHERE id >= 20", "(kept)")
-	f.requireRows(source, laterUsers, "(22)", "(23)", "(24)", "(25)", "(30)", "(32)", "(33)", "(34)")
+	f.requireRows(source, laterUsers, "(22)", "(23)", "(24)", "(25)", "(30)", "(32)")
 	f.requireRows(source, creatorRows)
+}
+
+func getWholeCopyApplication() application {
+	app := sharedApplication
+	app.rules = "  users: {kind: shared, immutable: true}\n  plans: reference\n"
+	return app
 }
 
 func TestCreatedImmutableRowMustEqualTheTargets(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, sharedApplication)
+	f := newFixture(t, getWholeCopyApplication())
 	f.execSQL(target, "INSERT INTO users VALUES (20, 'equal'), (21, 'resident')")
 	f.execThroughRouter("INSERT INTO users VALUES (20, 'equal')")
 	f.startReadyMove()
@@ -43,9 +47,9 @@ func TestCreatedImmutableRowMustEqualTheTargets(t *testing.T) {
 	f.requireRows(target, "SELECT name FROM users WHERE id >= 20", "(equal)", "(resident)")
 }
 
-func TestCreatedImmutableRowsFollowTheTenant(t *testing.T) {
+func TestAllImmutableRowsFollowTheTenant(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, sharedApplication)
+	f := newFixture(t, getWholeCopyApplication())
 	f.execThroughRouter("INSERT INTO users VALUES (20, 'before', 6)")
 	f.execInSession(pgtest.Connect(t, f.GetTenantDSN(1, "2")), "INSERT INTO users VALUES (21, 'neighbour')")
 	f.startReadyMove()
@@ -57,8 +61,7 @@ func TestCreatedImmutableRowsFollowTheTenant(t *testing.T) {
 	_, err := late.Exec(t.Context(), "INSERT INTO users VALUES (23, 'late')")
 	requireRefusal(t, err)
 	f.execInSession(late, "ROLLBACK")
-	f.requireRows(target, "SELECT id FROM users WHERE id >= 5", "(5)", "(6)", "(20)", "(22)")
-	f.requireRows(target, creatorRows, "(20)", "(22)")
+	f.requireRows(target, "SELECT id FROM users WHERE id >= 5", "(5)", "(6)", "(20)", "(21)", "(22)")
 
 	f.execThroughRouter("INSERT INTO users VALUES (24, 'after')")
 	f.runMoveCommand("revert")

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
 
@@ -32,9 +34,10 @@ func TestTransferOfAnAbortedAttemptCannotCommitAfterALaterRound(t *testing.T) {
 	f.ArmFailpoint(moverName, "cutover/before-prepare", "stop")
 	f.requestCutover()
 	f.WaitForSuspension(moverName)
-	// The sequence aborts the attempt, with an error after which the job continues.
-	f.execSQL(source, fmt.Sprintf("INSERT INTO events VALUES (1, 1); SELECT setval('tasks_id_seq', %d)", int64(1)<<50))
+	// A sequence beyond its share aborts the attempt, with an error after which the job continues.
+	f.execSQL(source, fmt.Sprintf("INSERT INTO events VALUES (1, 1); ALTER SEQUENCE tasks_id_seq NO MAXVALUE; SELECT setval('tasks_id_seq', %d)", int64(1)<<50))
 	f.Resume(moverName)
 	f.waitForCutover()
+	require.Contains(t, f.ReadLog(moverName), "target sequence is behind", "the first attempt was aborted")
 	f.requireRows(target, "SELECT * FROM events", "(1,1)")
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
@@ -19,7 +19,7 @@ func TestTargetThatLostAVoidToAnOldDiskIsNotActivated(t *testing.T) {
 	f := newFixture(t, application{}, testcluster.WithArguments(local.RoleController, "--cutover-timeout", "5s"))
 	f.killMoverAndControllerAfterCommit()
 	restore := f.copyDisk(target)
-	f.voidAttemptAndWrite()
+	f.recordAbortAndWrite()
 	// Only the source has a trace of the void, and it does not answer.
 	require.NoError(t, f.Cells[source-1].Crash(t.Context()))
 	restore()
@@ -31,7 +31,7 @@ func TestTargetThatLostAVoidWithItsMemoryIsNotActivated(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, application{}, testcluster.WithArguments(local.RoleController, "--cutover-timeout", "5s"))
 	f.killMoverAndControllerAfterCommit()
-	f.voidAttemptAndWrite()
+	f.recordAbortAndWrite()
 	pgtest.Exec(t, f.GetAdminDSN(target), "UPDATE cellshift.lease SET voided_attempt = NULL")
 	f.requireRollbackAndLaterCutover()
 }
@@ -44,11 +44,11 @@ func (f *fixture) killMoverAndControllerAfterCommit() {
 	f.Kill("controller-1")
 }
 
-func (f *fixture) voidAttemptAndWrite() {
+func (f *fixture) recordAbortAndWrite() {
 	sourceConn := pgtest.Connect(f.t, f.GetAdminDSN(source))
 	sealed, err := fence.GetStatus(f.t.Context(), sourceConn, f.tenant)
 	require.NoError(f.t, err)
-	require.NoError(f.t, fence.VoidAttempt(f.t.Context(), pgtest.Connect(f.t, f.GetAdminDSN(target)), f.tenant, sealed.Epoch, sealed.Attempt, "cell-1"))
+	require.NoError(f.t, fence.RecordAbort(f.t.Context(), pgtest.Connect(f.t, f.GetAdminDSN(target)), f.tenant, sealed.Epoch, sealed.Attempt, "cell-1"))
 	require.NoError(f.t, fence.Unseal(f.t.Context(), sourceConn, f.tenant, sealed.Epoch, sealed.Attempt))
 	f.execSQL(source, incrementSQL)
 }

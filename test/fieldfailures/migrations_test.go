@@ -155,13 +155,16 @@ func TestColumnAddedDuringTheCopyBlocksTheCutoverUntilBothCellsHaveIt(t *testing
 	f.requireRefusedSQL(source, "CREATE TABLE tags (organization_id bigint); INSERT INTO tags VALUES (1)")
 }
 
-func TestChildrenOfATruncatedParentAreNotMoved(t *testing.T) {
+func TestChildrenOfATruncatedParentStayOnlyIfDeclared(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, application{sourceRows: "INSERT INTO notes VALUES (1, 1), (2, 2)"})
 	f.ExecOnCells("ALTER TABLE notes DROP CONSTRAINT notes_project_id_fkey")
 	f.startReadyMove()
 	f.execSQL(source, "TRUNCATE projects; INSERT INTO projects VALUES (2, 1)")
-	f.finishMoveWithRepairs()
+	f.requestCutover()
+	f.waitForReason("public.notes has 1 row whose parent")
+	f.MustRun("tenancy", "apply", f.WriteTenancyFile("dangling.yaml", baseTenancyFile+"references: [{from: notes, column: project_id, to: projects, dangling: true}]\n"))
+	f.waitForPhase(cellshiftv1.Phase_PHASE_MOVED)
 	f.requireCopied(tenantProjects)
 	f.requireRows(target, allNotes, "(2,2)")
 }
@@ -200,7 +203,7 @@ func TestTenancyFileChangesDuringTheMove(t *testing.T) {
 		sourceRows: "INSERT INTO settings VALUES (1, 1), (2, 2); INSERT INTO invoices VALUES (1, 1, 1), (2, 2, 1), (3, 1, 2), (4, NULL, 1)",
 	})
 	applyRule := func(rule string) testcluster.Result {
-		return f.Run("tenancy", "apply", f.WriteFile("changed.yaml", baseTenancyFile+"  invoices: "+rule+"\n"))
+		return f.Run("tenancy", "apply", f.WriteTenancyFile("changed.yaml", baseTenancyFile+"  invoices: "+rule+"\n"))
 	}
 	// Each of these would leave the copy of invoice 3 behind for ever.
 	requireRefusedChanges := func() {

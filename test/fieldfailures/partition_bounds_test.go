@@ -34,7 +34,7 @@ func TestTargetMustAcceptTheRowsThatTheSourceAccepts(t *testing.T) {
 	} {
 		createTable(source, test.source)
 		createTable(target, test.target)
-		f.MustRun("tenancy", "apply", f.WriteFile("tenancy.yaml", baseTenancyFile))
+		f.MustRun("tenancy", "apply", f.WriteTenancyFile("tenancy.yaml", baseTenancyFile))
 		result := f.Run("move", "plan", "1", "--to", "cell-2")
 		if test.expectedGap == "" {
 			require.Zero(t, result.ExitCode, "%v: %s%s", test, result.Stdout, result.Stderr)
@@ -42,6 +42,6 @@ func TestTargetMustAcceptTheRowsThatTheSourceAccepts(t *testing.T) {
 			require.Contains(t, strings.Join(strings.Fields(result.Stdout), " "), test.expectedGap+", which cell cell-1 accepts", "%v: %s", test, result.Stderr)
 		}
 	}
-	f.MustRun("tenancy", "apply", f.WriteFile("tenancy.yaml", baseTenancyFile+"allowed_differences: ['table public.readings: partitions']\n"))
+	f.MustRun("tenancy", "apply", f.WriteTenancyFile("tenancy.yaml", baseTenancyFile+"allowed_differences: ['table public.readings: partitions']\n"))
 	f.runMoveCommand("plan", "--to", "cell-2")
 }

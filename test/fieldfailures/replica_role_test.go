@@ -18,7 +18,11 @@ func TestOrphanUnderAForeignKeyFollowsItsNewParent(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, newReactionsApplication("INSERT INTO notes VALUES (2, 1)"))
+			app := newReactionsApplication("INSERT INTO notes VALUES (2, 1)")
+			if test.beforeMove != "" { // Otherwise preflight refuses the orphan.
+				app.rules += "references: [{from: reactions, column: note_id, to: notes, dangling: true}]\n"
+			}
+			f := newFixture(t, app)
 			pgtest.Exec(t, f.GetAdminDSN(source), replicaRole+test.beforeMove)
 			f.startReadyMove()
 			pgtest.Exec(t, f.GetAdminDSN(source), replicaRole+test.whileReady)

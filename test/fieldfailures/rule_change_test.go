@@ -17,14 +17,14 @@ func TestRuleChangeIsRefusedAfterARenameAndWhileTheCopyIsUnreachable(t *testing.
 	f.startReadyMove()
 	f.ExecOnCells("ALTER TABLE notes RENAME project_id TO parent_id")
 	renamed := strings.Replace(baseTenancyFile, "project_id", "parent_id", 1)
-	changedPath := f.WriteFile("changed.yaml", renamed+"  labels: {column: b}\n")
+	changedPath := f.WriteTenancyFile("changed.yaml", renamed+"  labels: {column: b}\n")
 	require.Contains(t, f.Run("tenancy", "apply", changedPath).Stderr, "the rule of table public.labels cannot change while the cell holds a copy")
 
 	f.Kill("cell-2")
 	require.Contains(t, f.Run("tenancy", "apply", changedPath).Stderr, "cannot change while the unreachable cell cell-2 may hold a copy")
 	f.StartAll()
 
-	f.MustRun("tenancy", "apply", f.WriteFile("renamed.yaml", renamed+"  labels: {column: a}\n"))
+	f.MustRun("tenancy", "apply", f.WriteTenancyFile("renamed.yaml", renamed+"  labels: {column: a}\n"))
 	f.finishMoveWithRepairs()
 	f.requireCopied("TABLE labels")
 }

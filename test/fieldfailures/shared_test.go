@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
 
@@ -17,7 +17,7 @@ var sharedApplication = application{
 	schema: `CREATE TABLE plans (id int PRIMARY KEY); INSERT INTO plans VALUES (1);
 		CREATE TABLE users (id int PRIMARY KEY, name text UNIQUE, manager_id int REFERENCES users ON DELETE SET NULL);
 		CREATE TABLE memberships (id int PRIMARY KEY, organization_id bigint NOT NULL, user_id int NOT NULL REFERENCES users ON DELETE CASCADE, plan_id int REFERENCES plans ON DELETE CASCADE)`,
-	rules: "  users: {kind: shared, immutable: true}\n  plans: reference\n",
+	rules: "  users: {kind: shared, immutable: true, copy: referenced}\n  plans: reference\n",
 	sourceRows: `INSERT INTO users VALUES (1, 'ann', NULL), (2, 'bob', NULL), (3, 'cy', 4), (4, 'di', NULL), (5, 'ed', NULL), (6, 'flo', NULL);
 		INSERT INTO memberships VALUES (1, 1, 1, 1), (2, 1, 2, 1), (3, 1, 3, NULL), (4, 2, 5, 1), (5, 2, 1, 1)`,
 	targetRows: "INSERT INTO users VALUES (2, 'bob', NULL)",

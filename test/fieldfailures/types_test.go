@@ -11,7 +11,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/pginstall"
+	"github.com/cellshift/cellshift/internal/pg/pginstall"
 )
 
 // typeSample has two values that differ as little as their type allows. Many pairs are equal under the type's = operator.

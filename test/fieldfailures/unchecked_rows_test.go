@@ -22,7 +22,9 @@ func (f *fixture) loadOrphan(cellNumber int) {
 
 func TestOrphanThatFollowsACheckOfItsTableTravels(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, linkedApplication)
+	app := linkedApplication
+	app.rules += "references: [{from: files, column: folder_id, to: folders, dangling: true}]\n"
+	f := newFixture(t, app)
 	f.startReadyMove()
 	f.runMoveCommand("abort")
 	f.requireRows(source, "SELECT count(*), cellshift.has_replica_writes() FROM cellshift.checked_foreign_key WHERE relation = 'first_files'::regclass", "(1,f)")

@@ -20,7 +20,7 @@ import (
 	"github.com/cellshift/cellshift/internal/local/history"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/pginstall"
+	"github.com/cellshift/cellshift/internal/pg/pginstall"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -99,7 +99,7 @@ func TestPromisesHoldAcrossMovesAndFailovers(t *testing.T) {
 	addCell := func(number int) testcluster.Result {
 		return c.Run("cell", "add", string(c.GetCellName(number)), "--dsn", string(c.GetAdminDSN(number)))
 	}
-	c.MustRun("tenancy", "apply", c.WriteFile("shared.yaml", baseFile+"  users: shared\n  credentials: {parent: {column: user_id, table: users}}\n"))
+	c.MustRun("tenancy", "apply", c.WriteTenancyFile("shared.yaml", baseFile+"  users: shared\n  credentials: {parent: {column: user_id, table: users}}\n"))
 	require.Zero(t, addCell(1).ExitCode+addCell(2).ExitCode)
 
 	t.Log("the remedy for the contended user makes the tables global on the running fleet")
@@ -108,8 +108,8 @@ func TestPromisesHoldAcrossMovesAndFailovers(t *testing.T) {
 		file += "  " + match[1] + "\n"
 	}
 	pgtest.Exec(t, c.GetAppDSN(2), "INSERT INTO users VALUES (2, 'outdated'), (50, 'resident')")
-	require.Contains(t, c.Run("tenancy", "apply", c.WriteFile("global.yaml", file)).Stderr, "(2) on cell-2 and (2) on cell-1")
-	c.MustRun("tenancy", "apply", "--prefer-home", c.WriteFile("global.yaml", file))
+	require.Contains(t, c.Run("tenancy", "apply", c.WriteTenancyFile("global.yaml", file)).Stderr, "(2) on cell-2 and (2) on cell-1")
+	c.MustRun("tenancy", "apply", "--prefer-home", c.WriteTenancyFile("global.yaml", file))
 	waitForGlobalTables(c, 2)
 	require.Equal(t, "ann bob cy resident", pgtest.QueryValue[string](t, c.GetAppDSN(1), "SELECT string_agg(email, ' ' ORDER BY id) FROM users"))
 
@@ -201,7 +201,7 @@ func TestTableBecomesGlobalDuringAPausedMove(t *testing.T) {
 
 	t.Log("the outdated copies on the target neither conflict nor return to the home")
 	pgtest.Exec(t, c.GetAppDSN(1), "UPDATE users SET version = 1; INSERT INTO members (org, user_id) VALUES (2, 1); DELETE FROM credentials")
-	c.MustRun("tenancy", "apply", c.WriteFile("global.yaml", globalFile))
+	c.MustRun("tenancy", "apply", c.WriteTenancyFile("global.yaml", globalFile))
 	c.MustRun("move", "resume", "1")
 	c.MustRun("move", "cutover", "1")
 	c.MustRun("move", "purge", "1")

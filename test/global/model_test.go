@@ -33,25 +33,24 @@ const (
 	stepsPerEvent    = 8
 	homeName         = domain.TenantKey("cell:cell-1")
 
-	// A deletion gives the user's members to merged_into, if that is set. progress makes each transaction on the home idempotent.
-	// The counters of orgs keep the evidence of a deletion that has reached a tenant twice or never.
-	modelSchemaSQL = `CREATE TABLE orgs (id int PRIMARY KEY, removed_count int NOT NULL DEFAULT 0, deletion_count int NOT NULL DEFAULT 0);
+	// A deletion gives the user's members to the successor that merges has for it. progress makes each transaction on the home idempotent.
+	// The counter of orgs keeps the evidence of a deletion that has reached a tenant twice or never.
+	modelSchemaSQL = `CREATE TABLE orgs (id int PRIMARY KEY, removed_count int NOT NULL DEFAULT 0);
 		CREATE TABLE progress (client int PRIMARY KEY, step int NOT NULL);
-		CREATE TABLE users (id int PRIMARY KEY, email text NOT NULL UNIQUE, merged_into int);
+		CREATE TABLE users (id int PRIMARY KEY, email text NOT NULL UNIQUE);
+		CREATE TABLE merges (user_id int PRIMARY KEY, successor_id int NOT NULL);
 		CREATE TABLE tokens (user_id int PRIMARY KEY, step int NOT NULL);
 		CREATE TABLE members (id int PRIMARY KEY, org int NOT NULL REFERENCES orgs, user_id int NOT NULL REFERENCES users ON DELETE CASCADE,
 			inviter_id int REFERENCES users ON DELETE SET NULL);
-		CREATE FUNCTION merge_user() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-			UPDATE members SET user_id = OLD.merged_into WHERE user_id = OLD.id AND OLD.merged_into IS NOT NULL; RETURN OLD; END $$;
-		CREATE TRIGGER merge_user BEFORE DELETE ON users FOR EACH ROW EXECUTE FUNCTION merge_user();
-		CREATE FUNCTION count_deletion() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE orgs SET deletion_count = deletion_count + 1; RETURN NULL; END $$;
-		CREATE TRIGGER count_deletion AFTER DELETE ON users FOR EACH ROW EXECUTE FUNCTION count_deletion();
+		CREATE FUNCTION merge_member() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO members SELECT OLD.id, OLD.org, successor_id, nullif(OLD.inviter_id, user_id) FROM merges WHERE user_id = OLD.user_id; RETURN NULL; END $$;
+		CREATE TRIGGER merge_member AFTER DELETE ON members FOR EACH ROW EXECUTE FUNCTION merge_member();
 		CREATE FUNCTION count_removal() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE orgs SET removed_count = removed_count + 1 WHERE id = OLD.org; RETURN NULL; END $$;
 		CREATE TRIGGER count_removal AFTER DELETE ON members FOR EACH ROW EXECUTE FUNCTION count_removal()`
 	// PostgreSQL shows a table as empty in a snapshot that precedes its rewrite, so such a transaction must be repeated.
 	checkStorageSQL = `PERFORM FROM users, tokens LIMIT 0;
 		IF (SELECT count(*) FROM pg_class WHERE oid IN (to_regclass('users'), to_regclass('tokens')) AND relfilenode = pg_relation_filenode(oid)) < 2 THEN RAISE serialization_failure; END IF;`
-	modelFile = "root: {table: orgs, key: id}\ndefault_columns: [org]\nglobal_home: cell-1\ntables: {users: global, tokens: global, progress: global}\n"
+	modelFile = "root: {table: orgs, key: id}\ndefault_columns: [org]\nglobal_home: cell-1\ntables: {users: global, merges: global, tokens: global, progress: global}\n"
 )
 
 type modelMember struct{ tenant, userID, inviterID int }
@@ -68,7 +67,8 @@ type modelClient struct {
 	members map[int]modelMember
 	// removedCounts has the number of deleted members, by tenant.
 	removedCounts [3]int
-	deletionCount int
+	// deletionCounts has the number of deleted users, by slot. Each user of a slot has a new ID.
+	deletionCounts [usersPerClient]int
 }
 
 // executeSQL repeats sql, which is idempotent, until it is acknowledged.
@@ -103,6 +103,10 @@ func (client *modelClient) writeHome(ctx context.Context, sql string) error {
 		isolation, client.step.Load(), client.index, sql))
 }
 
+func (client *modelClient) getUserID(slot int) int {
+	return 1 + slot + usersPerClient*(client.index+modelClientCount*client.deletionCounts[slot])
+}
+
 func (client *modelClient) insertUser(id int) string {
 	client.emails[id] = fmt.Sprint(id, "-", client.step.Load())
 	return fmt.Sprintf("INSERT INTO users (id, email) VALUES (%d, '%s');", id, client.emails[id])
@@ -111,25 +115,26 @@ func (client *modelClient) insertUser(id int) string {
 // deleteUser merges the user into successorID, unless that is 0.
 func (client *modelClient) deleteUser(id, successorID int) string {
 	delete(client.emails, id)
-	client.deletionCount++
+	client.deletionCounts[(id-1)%usersPerClient]++
 	for memberID, member := range client.members {
 		if member.inviterID == id {
 			member.inviterID = 0
 		}
 		if member.userID == id {
 			member.userID = successorID
+			client.removedCounts[member.tenant]++
 		}
 		if client.members[memberID] = member; member.userID == 0 {
 			delete(client.members, memberID)
-			client.removedCounts[member.tenant]++
 		}
 	}
-	return fmt.Sprintf("UPDATE users SET merged_into = nullif(%d, 0) WHERE id = %d; DELETE FROM users WHERE id = %[2]d;", successorID, id)
+	return fmt.Sprintf("INSERT INTO merges SELECT %d, %d WHERE %[2]d <> 0; DELETE FROM users WHERE id = %[1]d;", id, successorID)
 }
 
 func (client *modelClient) runStep(ctx context.Context) error {
 	step := client.step.Add(1)
-	id, otherID := 1+client.index*usersPerClient+client.random.IntN(usersPerClient), 1+client.index*usersPerClient+client.random.IntN(usersPerClient)
+	slot := client.random.IntN(usersPerClient)
+	id, otherID := client.getUserID(slot), client.getUserID(client.random.IntN(usersPerClient))
 	if client.emails[otherID] == "" || otherID == id {
 		otherID = 0
 	}
@@ -144,7 +149,7 @@ func (client *modelClient) runStep(ctx context.Context) error {
 	case choice < 6:
 		return client.writeHome(ctx, client.deleteUser(id, 0))
 	case choice < 7:
-		return client.writeHome(ctx, client.deleteUser(id, 0)+client.insertUser(id))
+		return client.writeHome(ctx, client.deleteUser(id, 0)+client.insertUser(client.getUserID(slot)))
 	case choice < 9 && otherID != 0:
 		return client.writeHome(ctx, client.deleteUser(id, otherID))
 	case choice < 10 && otherID != 0:
@@ -175,7 +180,7 @@ func (client *modelClient) listRows(tenant int) (rows []string) {
 	return rows
 }
 
-// Clients insert, exchange, merge, delete and reinsert a few users, and reference them at once. Meanwhile tenants move, migrations run, and processes fail.
+// Clients insert, exchange, merge, delete and replace a few users, and reference them at once. Meanwhile tenants move, migrations run, and processes fail.
 func TestCellsEqualTheModel(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithCells(3), testcluster.WithStandby(true), func(options *local.Options) { options.Movers = 2 })
@@ -256,13 +261,12 @@ func TestCellsEqualTheModel(t *testing.T) {
 		require.Equal(t, pgtest.QueryValue[string](t, c.GetAppDSN(1), saltsSQL), pgtest.QueryValue[string](t, c.GetAppDSN(number), saltsSQL))
 	}
 	for tenant := 1; tenant <= 2; tenant++ {
-		expectedCounts := make([]int, 2)
+		expectedCount := 0
 		for _, client := range clients {
-			expectedCounts[0] += client.removedCounts[tenant]
-			expectedCounts[1] += client.deletionCount
+			expectedCount += client.removedCounts[tenant]
 		}
 		dsn := c.GetTenantDSN(1, domain.TenantKey(strconv.Itoa(tenant)))
-		require.Equal(t, expectedCounts, pgtest.QueryValue[[]int](t, dsn, fmt.Sprint("SELECT ARRAY[removed_count, deletion_count] FROM orgs WHERE id = ", tenant)), "seed %d", *modelSeed)
+		require.Equal(t, expectedCount, pgtest.QueryValue[int](t, dsn, fmt.Sprint("SELECT removed_count FROM orgs WHERE id = ", tenant)), "seed %d", *modelSeed)
 		requireRows(tenant, dsn, fmt.Sprint("SELECT concat_ws(' ', 'member', id, user_id, coalesce(inviter_id, 0)) FROM members WHERE org = ", tenant))
 	}
 	t.Logf("the first client has run %d steps", clients[0].step.Load())

@@ -59,6 +59,7 @@ func (f family) listTables() []string {
 func formatDefinitions() (schema, tenancyFile string) {
 	statements := []string{"CREATE TABLE organizations (id int PRIMARY KEY, heartbeat int NOT NULL DEFAULT 0)"}
 	rules := []string{"root: {table: public.organizations, key: id}", "tables:"}
+	references := []string{"references:"}
 	for _, f := range families {
 		for level, table := range f.listTables() {
 			statements = append(statements, fmt.Sprintf("CREATE TABLE %s (id bigint PRIMARY KEY, tenant int, parent bigint, version int NOT NULL DEFAULT 0)", table))
@@ -75,6 +76,9 @@ func formatDefinitions() (schema, tenancyFile string) {
 			}
 			if level > 0 || f.isTree {
 				addLink("parent", f.getTable(level-1), fmt.Sprintf("{parent: {column: parent, table: public.%s}}", f.getTable(level-1)))
+				if f.foreignKeyOptions == "" { // The histories leave orphans.
+					references = append(references, fmt.Sprintf("  - {from: public.%s, column: parent, to: public.%s, dangling: true}", table, f.getTable(level-1)))
+				}
 			}
 			if level > 0 && f.hasFallback {
 				alternatives = append(alternatives, "{column: tenant}")
@@ -86,7 +90,7 @@ func formatDefinitions() (schema, tenancyFile string) {
 			rules = append(rules, fmt.Sprintf("  public.%s: %s", table, rule))
 		}
 	}
-	return strings.Join(statements, ";\n"), strings.Join(rules, "\n") + "\n"
+	return strings.Join(statements, ";\n"), strings.Join(append(rules, references...), "\n") + "\n"
 }
 
 // row has zero for NULL.

@@ -74,7 +74,7 @@ func (row *boundaryRow) getLabel() string {
 type boundaryModel struct {
 	random *rand.Rand
 	seed   int
-	// isRemapped gives both cells the same IDs.
+	// isRemapped gives both cells the same IDs, except in shared tables.
 	isRemapped bool
 	tables     []*boundaryTable
 	rows       []*boundaryRow
@@ -129,7 +129,7 @@ func (model *boundaryModel) listRows(table *boundaryTable, owner group) []*bound
 func (model *boundaryModel) addRow(table *boundaryTable, owner group) *boundaryRow {
 	index := len(model.listRows(table, owner))
 	row := &boundaryRow{table: table, group: owner, id: 100*int(owner) + index + 1}
-	if owner == groupResident && model.isRemapped {
+	if owner == groupResident && model.isRemapped && table.kind != kindShared {
 		row.id = index + 1
 	}
 	if table.parent != nil {
@@ -210,7 +210,7 @@ func (model *boundaryModel) getSeedSQL(isTarget bool) (script string) {
 func (model *boundaryModel) getTenancyFile(wrongRules map[*boundaryTable]string, isComplete bool) string {
 	file, references := "root: {table: organizations, key: id}\ndefault_columns: [org]\ntables:\n", "references:\n"
 	for _, table := range model.tables {
-		rule := map[tableKind]string{kindColumn: "{remap: true}", kindShared: "{kind: shared, remap: true}",
+		rule := map[tableKind]string{kindColumn: "{remap: true}", kindShared: "{kind: shared, unreferenced: stay}",
 			kindImmutable: "{kind: shared, immutable: true}", kindReference: "reference", kindLocal: "local"}[table.kind]
 		if table.parent != nil {
 			rule = formatParentRule(table.parent)

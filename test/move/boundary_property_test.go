@@ -86,7 +86,7 @@ func (run *boundaryRun) moveTenant() {
 		wrongRules = model.chooseWrongRule()
 	}
 	applyFile := func(file string) testcluster.Result {
-		return run.Run("tenancy", "apply", run.WriteFile("tenancy.yaml", file))
+		return run.Run("tenancy", "apply", run.WriteTenancyFile("tenancy.yaml", file))
 	}
 	hasUndeclaredLink := slices.ContainsFunc(model.tables, func(table *boundaryTable) bool { return table.style == linkUndeclared })
 	if wrongRules != nil || hasUndeclaredLink && model.isRemapped {
@@ -157,7 +157,7 @@ func (run *boundaryRun) tryMove() (refusal string) {
 	}
 	run.updateMovingRows(1)
 	run.injectFault(faultBeforeCutover, 1)
-	run.Run("move", "cutover", run.tenant, "--timeout", "1ms") // The move's state shows the outcome.
+	run.Run("move", "cutover", run.tenant, "--no-wait") // The move's state shows the outcome.
 	if run.faultTime == faultDuringCutover {
 		time.Sleep(time.Duration(run.model.random.IntN(150)) * time.Millisecond)
 		run.injectFault(faultDuringCutover, 1)

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -34,6 +34,10 @@ func startReferenceCluster(t *testing.T) *testcluster.Cluster {
 // requestWithoutWaiting runs a subcommand of `move` that cannot finish yet.
 func requestWithoutWaiting(t *testing.T, cluster *testcluster.Cluster, subcommand string) {
 	t.Helper()
+	if subcommand == "cutover" {
+		cluster.MustRun("move", "cutover", tenant, "--no-wait")
+		return
+	}
 	require.NotZero(t, cluster.Run("move", subcommand, tenant, "--timeout", "1ms").ExitCode)
 }
 
@@ -45,6 +49,22 @@ func waitForRefusal(t *testing.T, cluster *testcluster.Cluster, expected string)
 		waitingFor := move.GetProgress().GetWaitingFor()
 		return strings.HasPrefix(waitingFor, "the operator to resolve") && strings.Contains(waitingFor, expected)
 	})
+}
+
+func TestSmallTenantOfAWideSchemaFailsAtABrokenReference(t *testing.T) {
+	t.Parallel()
+	cluster := startEventCluster(t, `CREATE TABLE event (id int PRIMARY KEY, org int NOT NULL); CREATE TABLE note (id int PRIMARY KEY, org int NOT NULL, event_id int REFERENCES event);
+		DO $$ BEGIN FOR i IN 1..64 LOOP EXECUTE format('CREATE TABLE unused_%s (id int PRIMARY KEY, org int NOT NULL)', i); END LOOP; END $$`)
+	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO event VALUES (1, 1); INSERT INTO note VALUES (7, 2, 1)")
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2")
+	message := cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_FAILED).GetError()
+	require.Contains(t, message, "the cutover would break references")
+	require.Contains(t, message, "(id, event_id)=(7, 1) of tenant 2")
+	require.Zero(t, pgtest.QueryValue[int](t, cluster.GetAdminDSN(2), "SELECT count(*) FROM public.event"))
+
+	pgtest.Exec(t, cluster.GetAppDSN(1), "DELETE FROM note")
+	cluster.MustRun("move", "start", tenant, "--to", "cell-2")
+	requireEqualEvents(t, cluster)
 }
 
 func TestCutoverAndRevertWaitForBrokenReferences(t *testing.T) {
@@ -111,7 +131,7 @@ func TestPurgeKeepsReferencedRows(t *testing.T) {
 	require.Equal(t, 3, countRows("firms, letters WHERE firms.id = 1")+countRows("lines WHERE firm_id = 1"), "a refused purge deletes nothing")
 	// This rule would make the line a part of the old copy, although it was never moved.
 	extended := strings.Replace(referenceTenancy, "tables: {", "tables: {lines: {any_of: [{column: firm_id}, {parent: {column: letter_id, table: letters}}]}, ", 1)
-	require.Contains(t, cluster.Run("tenancy", "apply", cluster.WriteFile("extended.yaml", extended)).Stderr, "rows that no move has copied")
+	require.Contains(t, cluster.Run("tenancy", "apply", cluster.WriteTenancyFile("extended.yaml", extended)).Stderr, "rows that no move has copied")
 	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 3`)
 
 	// The purge's first search cannot see this reference, whose transaction commits while the DELETE waits for its lock.
@@ -130,7 +150,7 @@ func TestPurgeKeepsReferencedRows(t *testing.T) {
 	require.Zero(t, countRows("lines WHERE letter_id NOT IN (SELECT id FROM letters)"))
 
 	pgtest.Exec(t, source, `DELETE FROM lines WHERE id = 4`)
-	cluster.MustRun("tenancy", "apply", cluster.WriteFile("extended.yaml", extended))
+	cluster.MustRun("tenancy", "apply", cluster.WriteTenancyFile("extended.yaml", extended))
 	cluster.MustRun("move", "purge", tenant)
 	require.Zero(t, countRows("letters WHERE firm_id = 1")+countRows("lines WHERE firm_id = 1"))
 }

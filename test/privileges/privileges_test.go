@@ -21,7 +21,7 @@ GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO cellshift;
 GRANT EXECUTE ON FUNCTION pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid,
     pg_replication_origin_session_setup TO cellshift;`
 
-const waiveEventTriggersSQL = "UPDATE cellshift.installation SET waives_event_triggers = true"
+const createEventTriggersSQL = "SELECT cellshift.create_event_triggers()"
 
 func TestMoveRevertAndPurgeWithoutSuperuser(t *testing.T) {
 	t.Parallel()
@@ -31,7 +31,7 @@ func TestMoveRevertAndPurgeWithoutSuperuser(t *testing.T) {
 		ALTER TABLE item ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 		CREATE POLICY by_tenant ON item USING (org_id::text = current_setting('cellshift.tenant', true))`)
 	pgtest.Exec(t, cluster.GetAdminDSN(1), "INSERT INTO org VALUES (1), (2); INSERT INTO item (org_id) SELECT n % 2 + 1 FROM generate_series(1, 100) AS n")
-	cluster.MustRun("tenancy", "apply", cluster.WriteFile("tenancy.yaml", "root: {table: public.org, key: id}\ndefault_columns: [org_id]"))
+	cluster.MustRun("tenancy", "apply", cluster.WriteTenancyFile("tenancy.yaml", "root: {table: public.org, key: id}\ndefault_columns: [org_id]"))
 	cellNames := []string{"cell-1", "cell-2"}
 	for index, name := range cellNames {
 		pgtest.Exec(t, cluster.GetAdminDSN(index+1), roleSQL)
@@ -39,7 +39,7 @@ func TestMoveRevertAndPurgeWithoutSuperuser(t *testing.T) {
 		require.NoError(t, err)
 		address.User = url.UserPassword("cellshift", "unprivileged")
 		cluster.MustRun("cell", "add", name, "--dsn", address.String())
-		pgtest.Exec(t, cluster.GetAdminDSN(index+1), waiveEventTriggersSQL)
+		pgtest.Exec(t, cluster.GetAdminDSN(index+1), createEventTriggersSQL)
 	}
 
 	for _, command := range [][]string{{"start", "1", "--to", "cell-2", "--wait"}, {"revert", "1"}, {"purge", "1"}} {

@@ -77,7 +77,7 @@ func requireUnprivilegedRole(t *testing.T, dsn domain.DSN) {
 		SELECT rolname FROM pg_roles WHERE pg_has_role($1, oid, 'MEMBER') AND (rolsuper OR rolcreaterole OR rolname ~ '^pg_.*_server_')
 		UNION ALL SELECT proname FROM pg_proc WHERE pronamespace = 'cellshift'::regnamespace AND pg_get_userbyid(proowner) <> $1
 		UNION ALL SELECT relname FROM pg_class WHERE relnamespace = 'cellshift'::regnamespace AND pg_get_userbyid(relowner) <> $1
-		UNION ALL SELECT evtname FROM pg_event_trigger WHERE evtfoid <> 'cellshift_admin.handle_ddl'::regproc)`, cellRole))
+		UNION ALL SELECT evtname FROM pg_event_trigger WHERE evtfoid NOT IN ('cellshift_admin.handle_ddl'::regproc, 'cellshift_admin.handle_login'::regproc))`, cellRole))
 }
 
 func TestTablesOfPrivilegedOwnersMove(t *testing.T) {
@@ -139,7 +139,7 @@ func TestEveryServerMustAdmitTheRole(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.WithSingleNodes(), testcluster.WithCells(1), testcluster.WithStandby(false))
 	cluster.ExecOnCells("CREATE TABLE org (id int PRIMARY KEY); INSERT INTO org VALUES (1)")
-	cluster.MustRun("tenancy", "apply", cluster.WriteFile("tenancy.yaml", "root: {table: public.org, key: id}"))
+	cluster.MustRun("tenancy", "apply", cluster.WriteTenancyFile("tenancy.yaml", "root: {table: public.org, key: id}"))
 	standby, adminDSN := cluster.Cells[0].ListStandbys()[0], cluster.GetAdminDSN(1)
 	const (
 		otherRolesLine = "host all postgres,app,installer 127.0.0.0/8 scram-sha-256\n"
@@ -214,6 +214,7 @@ func TestUpgradeLeavesSuperuser(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		cluster.Restart(node.Name)
 	}
+	cluster.ApplyDefaultDeclarations()
 	cluster.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
 	for cellNumber := 1; cellNumber <= 2; cellNumber++ {
 		requireUnprivilegedRole(t, cluster.GetAdminDSN(cellNumber))

@@ -51,7 +51,7 @@ func newBulkEnvironment(t *testing.T, firstIDs [2]int, options ...testcluster.Op
 			INSERT INTO revisions (document_id, counter_id, position, value) SELECT id, counter_id, position, 0 FROM documents;
 			ANALYZE`, firstID, documentsPerCounter-1))
 	}
-	e.RegisterCells(bulkTenancyFile)
+	e.RegisterGuardedCells(bulkTenancyFile)
 	return e
 }
 

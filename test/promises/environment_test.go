@@ -48,7 +48,7 @@ type environment struct {
 
 func newEnvironment(t *testing.T, options ...testcluster.Option) *environment {
 	e := newUnregisteredEnvironment(t, options...)
-	e.RegisterCells(tenancyFile)
+	e.RegisterGuardedCells(tenancyFile)
 	return e
 }
 
@@ -74,7 +74,7 @@ func (e *environment) startLoad() {
 			dsn := e.GetTenantDSN(number, getTenantKey(tenantID))
 			clients := []*client{{dsn: dsn, writeFraction: 0.7}, {dsn: dsn + "&cellshift.standby_reads=on", writeFraction: 0.2}}
 			if tenantID <= len(movingTenantIDs) {
-				clients = append(clients, &client{dsn: e.GetAppDSN(number), isDirect: true, writeFraction: 1})
+				clients = append(clients, &client{dsn: e.GetUnguardedDSN(number), isDirect: true, writeFraction: 1})
 			}
 			for index, c := range clients {
 				c.tenantID, c.random = tenantID, rand.New(rand.NewPCG(uint64(tenantID), uint64(10*number+index)))
@@ -136,7 +136,7 @@ func (e *environment) requestForMoves(call func(context.Context, *cellshiftv1.Mo
 // waitForMoves waits until every moving tenant is in phase, and is writable on the expected owner.
 func (e *environment) waitForMoves(phase cellshiftv1.Phase) {
 	for _, tenantID := range movingTenantIDs {
-		move := e.WaitForPhase(getTenantKey(tenantID), phase)
+		move := e.WaitForPhaseAfterFaults(getTenantKey(tenantID), phase)
 		if phase == cellshiftv1.Phase_PHASE_MOVED {
 			for _, attempt := range move.GetAttempts() {
 				if attempt.GetRolledBack() {

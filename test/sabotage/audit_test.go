@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
@@ -214,6 +214,8 @@ func (f *fixture) checkAuditRaisesNoFalseAlarm(t *testing.T) {
 		tenant.waitForRound(targetCell, sourceCell)
 		_, err = writer.Exec(t.Context(), "COMMIT")
 		require.NoError(t, err)
+		// The audit takes the snapshot of the round in progress, which must follow the commit.
+		tenant.waitForRound(targetCell, sourceCell)
 		release()
 		move := tenant.WaitForMove(tenant.key, func(move *cellshiftv1.Move) bool {
 			progress := move.GetReverse().GetProgress()

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 // requireAuditStopsLoss finishes a ready move whose target lacks some of expected, the source's rows.
@@ -76,6 +76,7 @@ func TestDefectsOfCopyAndApply(t *testing.T) {
 			tenant.execSQL(sourceCell, "INSERT INTO notes VALUES (%d, %d)", tenant.firstID+noteCount, tenant.firstID)
 		})
 	})
+	t.Run("omitted column of an update", f.checkOmittedColumn)
 	t.Run("reverse job that stops in a round", f.checkReverseJobThatStopsInARound)
 }
 
@@ -115,4 +116,24 @@ func (f *fixture) checkDroppedLastRows(t *testing.T) {
 		tenant.requireAuditState(auditPassed)
 	})
 	f.runAuditedDefect(t, "without verification", startMoveWithFailpoints("sabotage/drop-last-row", "sabotage/skip-verification"))
+}
+
+func (f *fixture) checkOmittedColumn(t *testing.T) {
+	// So many rows are updated in place.
+	updateNotes := func(tenant *tenant, points ...failpoint.Name) {
+		tenant.startReadyMove()
+		disable := tenant.enableFailpoints(points...)
+		tenant.execSQL(sourceCell, "UPDATE notes SET body = 'new' WHERE id BETWEEN %d AND %d", tenant.firstID, tenant.firstID+noteCount)
+		// The tables of one round commit separately.
+		tenant.waitForRound(sourceCell, targetCell)
+		tenant.waitForRound(sourceCell, targetCell)
+		disable()
+	}
+	f.runWithTenant(t, "is replaced in its round", func(t *testing.T, tenant *tenant) {
+		updateNotes(tenant, "sabotage/omit-changed-column")
+		require.Equal(t, tenant.listRows(sourceCell), tenant.listRows(targetCell))
+	})
+	f.runAuditedDefect(t, "without the read-back", func(tenant *tenant) {
+		updateNotes(tenant, "sabotage/omit-changed-column", "sabotage/skip-update-read-back")
+	})
 }

@@ -11,14 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
-const skipLedgerChecks failpoint.Name = "sabotage/skip-ledger-checks"
+const skipCheckpointChecks failpoint.Name = "sabotage/skip-ledger-checks"
 
-// ledgerDefect makes the copy of a ready move differ from its owner, without a logged change that would correct it.
-type ledgerDefect struct {
+// checkpointDefect makes the copy of a ready move differ from its owner, without a logged change that would correct it.
+type checkpointDefect struct {
 	name   string
 	inject func(*tenant)
 	// expectedLog is the mover's report of the defect.
@@ -27,8 +27,8 @@ type ledgerDefect struct {
 	isAfterFlip bool
 }
 
-// runLedgerDefects requires that the ledger corrects each defect before the flip, and that the copies differ without its checks.
-func runLedgerDefects(t *testing.T, defects []ledgerDefect) {
+// runCheckpointDefects requires that the ledger corrects each defect before the flip, and that the copies differ without its checks.
+func runCheckpointDefects(t *testing.T, defects []checkpointDefect) {
 	f := newFixture(t)
 	for _, defect := range defects {
 		f.runWithTenant(t, defect.name, func(t *testing.T, tenant *tenant) {
@@ -38,7 +38,7 @@ func runLedgerDefects(t *testing.T, defects []ledgerDefect) {
 			require.Contains(t, tenant.ReadLog(moverName)[logOffset:], defect.expectedLog)
 		})
 		f.runWithTenant(t, defect.name+" without the check", func(t *testing.T, tenant *tenant) {
-			disable := tenant.enableFailpoints(skipLedgerChecks)
+			disable := tenant.enableFailpoints(skipCheckpointChecks)
 			expected, actual := tenant.flipWithDefect(defect)
 			disable()
 			require.NotEqual(t, expected, actual)
@@ -47,7 +47,7 @@ func runLedgerDefects(t *testing.T, defects []ledgerDefect) {
 }
 
 // flipWithDefect returns the rows of the old owner before the flip, and those of the new owner after it.
-func (tenant *tenant) flipWithDefect(defect ledgerDefect) (expected, actual []string) {
+func (tenant *tenant) flipWithDefect(defect checkpointDefect) (expected, actual []string) {
 	tenant.startReadyMove()
 	oldOwner, newOwner, command := sourceCell, targetCell, "cutover"
 	if defect.isAfterFlip {
@@ -81,12 +81,18 @@ func (tenant *tenant) runUntilFailpoint(point failpoint.Name, trigger func()) {
 	disable()
 }
 
-// pauseAndSpoolNotes leaves the move paused, with ten new keys in the spool.
-func (tenant *tenant) pauseAndSpoolNotes() {
+const pausedWait = "the operator to resume the move"
+
+func (tenant *tenant) pauseMove() {
 	tenant.runMoveCommand("pause")
 	tenant.WaitForMove(tenant.key, func(move *cellshiftv1.Move) bool {
-		return move.GetProgress().GetWaitingFor() == "the operator to resume the move"
+		return move.GetProgress().GetWaitingFor() == pausedWait
 	})
+}
+
+// pauseAndSpoolNotes leaves the move paused, with ten new keys in the spool.
+func (tenant *tenant) pauseAndSpoolNotes() {
+	tenant.pauseMove()
 	tenant.insertNotes(sourceCell)
 	tenant.waitForCondition(sourceCell, fmt.Sprintf("SELECT count(*) = 10 FROM cellshift.spooled_change WHERE tenant = '%s'", tenant.key))
 }
@@ -98,7 +104,7 @@ func TestLedgerStopsDroppedWork(t *testing.T) {
 			tenant.runUntilFailpoint("sabotage/drop-round", func() { tenant.insertNotes(ownerCell) })
 		}
 	}
-	runLedgerDefects(t, []ledgerDefect{
+	runCheckpointDefects(t, []checkpointDefect{
 		{name: "round", inject: dropRound(sourceCell), expectedLog: "the log reader has released round"},
 		{name: "reverse round", inject: dropRound(targetCell), expectedLog: "the log reader has released round", isAfterFlip: true},
 		{name: "unread spooled key", expectedLog: "the spool has 1 changes, of which the final round has not applied all", inject: func(tenant *tenant) {
@@ -151,7 +157,7 @@ func (tenant *tenant) restoreAfterWrites(restoredCell, ownerCell, copyCell int) 
 func TestLedgerStopsSourceRestoredBeforeARoundIsRecorded(t *testing.T) {
 	t.Parallel()
 	moved := newFixture(t).createTenant(t)
-	expected, actual := moved.flipWithDefect(ledgerDefect{inject: func(tenant *tenant) {
+	expected, actual := moved.flipWithDefect(checkpointDefect{inject: func(tenant *tenant) {
 		restore := tenant.copyDisk(sourceCell)
 		tenant.ArmFailpoint(moverName, "round/after-apply", "kill")
 		tenant.insertNotes(sourceCell)
@@ -167,7 +173,7 @@ func TestLedgerStopsSourceRestoredBeforeARoundIsRecorded(t *testing.T) {
 func TestLedgerStopsRestoredDisk(t *testing.T) {
 	t.Parallel()
 	const targetIsBehind = "and the source has released round"
-	runLedgerDefects(t, []ledgerDefect{
+	runCheckpointDefects(t, []checkpointDefect{
 		{name: "target", expectedLog: targetIsBehind, inject: func(tenant *tenant) { tenant.restoreAfterWrites(targetCell, sourceCell, targetCell) }},
 		{name: "source", expectedLog: "whose marker the source has lost", inject: func(tenant *tenant) { tenant.restoreAfterWrites(sourceCell, sourceCell, targetCell) }},
 		{name: "old owner", expectedLog: targetIsBehind, isAfterFlip: true, inject: func(tenant *tenant) { tenant.restoreAfterWrites(sourceCell, targetCell, sourceCell) }},

@@ -169,7 +169,7 @@ func TestRowsSurviveRandomMigrationsAndMoverFaults(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.ExecOnCells(entriesSQL)
-	f.MustRun("tenancy", "apply", f.WriteFile("tenancy.yaml", tenancyFile+"  entries: {parent: {column: project_id, table: projects}}\n"))
+	f.MustRun("tenancy", "apply", f.WriteTenancyFile("tenancy.yaml", tenancyFile+"  entries: {parent: {column: project_id, table: projects}}\n"))
 	tenant, random := f.createTenant(t), rand.New(rand.NewPCG(*migrationSeed, 100))
 	stopWriters := tenant.startEntryWriters()
 	defer stopWriters()

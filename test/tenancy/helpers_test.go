@@ -27,7 +27,7 @@ func inferDraft(c *testcluster.Cluster) string {
 }
 
 func applyTenancy(c *testcluster.Cluster, file string) testcluster.Result {
-	return c.Run("tenancy", "apply", c.WriteFile("tenancy.yaml", file))
+	return c.Run("tenancy", "apply", c.WriteTenancyFile("tenancy.yaml", file))
 }
 
 // requireRefusal returns the output of a command that exits with status 1.

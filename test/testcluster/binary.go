@@ -6,22 +6,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cellshift/cellshift/internal/local/process"
 )
 
 // binaryVariable names a binary, built with the failpoints tag, to use instead of building one.
 const binaryVariable = "CELLSHIFT_TEST_BINARY"
-
-const coresPerCluster = 3
 
 var binaryDirectory string
 
@@ -67,29 +61,4 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 func IsRaceEnabled() bool {
 	info, ok := debug.ReadBuildInfo()
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}
-
-// AcquireClusterSlot waits until few enough clusters run in all test processes of this
-// user, and holds a slot until the test ends. Start calls it; a test that runs
-// `cellshift local up` or `cellshift demo` calls it itself. A test can hold only one slot.
-func AcquireClusterSlot(t testing.TB) {
-	t.Helper()
-	directory := filepath.Join(os.TempDir(), fmt.Sprintf("cellshift-test-slots-%d", os.Geteuid()))
-	require.NoError(t, os.MkdirAll(directory, 0o700))
-	var slots []*os.File
-	for index := range max(1, runtime.GOMAXPROCS(0)/coresPerCluster) {
-		slot, err := os.OpenFile(filepath.Join(directory, fmt.Sprint(index)), os.O_RDWR|os.O_CREATE, 0o600)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = slot.Close() })
-		slots = append(slots, slot)
-	}
-	require.NoError(t, process.WaitUntil(t.Context(), func() (err error) {
-		for _, slot := range slots {
-			err = syscall.Flock(int(slot.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-			if err == nil {
-				break
-			}
-		}
-		return err
-	}))
 }

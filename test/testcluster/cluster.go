@@ -34,7 +34,10 @@ const (
 	maxCrashReportSize = 6000
 )
 
-var crashPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|http2?: panic serving`)
+// injectedErrorPattern matches the start of the report that the failpoint job/fatal-error causes.
+var injectedErrorPattern = regexp.MustCompile(`fatal error: sync: unlock of unlocked mutex\n\n(.+\n){1,12}.*\.injectDefects\(`)
+
+var crashPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|http2?: panic serving|msg="goroutine panicked"`)
 
 // Option changes the default cluster: 3 controllers, 2 movers, 2 routers, and 2 cells without standbys.
 type Option func(*local.Options)
@@ -155,6 +158,8 @@ func (c *Cluster) finishTest() {
 }
 
 func (c *Cluster) checkForCrash(name, output string) {
+	output = strings.ReplaceAll(output, `msg="goroutine panicked" cause=failpoint `, "")
+	output = injectedErrorPattern.ReplaceAllString(output, "")
 	if match := crashPattern.FindStringIndex(output); match != nil {
 		report := output[match[0]:]
 		c.t.Errorf("%s had a data race or a panic:\n%s", name, report[:min(len(report), maxCrashReportSize)])

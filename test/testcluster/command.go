@@ -84,7 +84,7 @@ func (c *Cluster) ExecOnCells(sql string) {
 // RegisterCells runs `tenancy apply` with the content tenancyFile, and `cell add` for cell-1, cell-2, ...
 func (c *Cluster) RegisterCells(tenancyFile string) {
 	c.t.Helper()
-	c.MustRun("tenancy", "apply", c.WriteFile("tenancy.yaml", tenancyFile))
+	c.MustRun("tenancy", "apply", c.WriteTenancyFile("tenancy.yaml", tenancyFile))
 	for index := range c.Cells {
 		c.MustRun("cell", "add", string(c.GetCellName(index+1)), "--dsn", string(c.GetAdminDSN(index+1)))
 	}

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/failpoint"
 	"github.com/cellshift/cellshift/internal/local"
 	"github.com/cellshift/cellshift/internal/local/process"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 var failpointClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}

@@ -16,6 +16,7 @@ const (
 	Format2Release Release = "0e62bd1"
 	Format3Release Release = "915fde8"
 	Format4Release Release = "54ffe4b"
+	Format5Release Release = "b444a288"
 )
 
 // releasesVariable names the output directory of scripts/build-releases.

@@ -73,6 +73,62 @@ func (CutoverMode) EnumDescriptor() ([]byte, []int) {
 	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{0}
 }
 
+type CutoverHookState int32
+
+const (
+	// The hook has not been called, because no cutover is due.
+	CutoverHookState_CUTOVER_HOOK_STATE_UNSPECIFIED CutoverHookState = 0
+	CutoverHookState_CUTOVER_HOOK_STATE_WAITING     CutoverHookState = 1
+	CutoverHookState_CUTOVER_HOOK_STATE_APPROVED    CutoverHookState = 2
+	CutoverHookState_CUTOVER_HOOK_STATE_TIMED_OUT   CutoverHookState = 3
+	CutoverHookState_CUTOVER_HOOK_STATE_SKIPPED     CutoverHookState = 4
+)
+
+// Enum value maps for CutoverHookState.
+var (
+	CutoverHookState_name = map[int32]string{
+		0: "CUTOVER_HOOK_STATE_UNSPECIFIED",
+		1: "CUTOVER_HOOK_STATE_WAITING",
+		2: "CUTOVER_HOOK_STATE_APPROVED",
+		3: "CUTOVER_HOOK_STATE_TIMED_OUT",
+		4: "CUTOVER_HOOK_STATE_SKIPPED",
+	}
+	CutoverHookState_value = map[string]int32{
+		"CUTOVER_HOOK_STATE_UNSPECIFIED": 0,
+		"CUTOVER_HOOK_STATE_WAITING":     1,
+		"CUTOVER_HOOK_STATE_APPROVED":    2,
+		"CUTOVER_HOOK_STATE_TIMED_OUT":   3,
+		"CUTOVER_HOOK_STATE_SKIPPED":     4,
+	}
+)
+
+func (x CutoverHookState) Enum() *CutoverHookState {
+	p := new(CutoverHookState)
+	*p = x
+	return p
+}
+
+func (x CutoverHookState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CutoverHookState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cellshift_v1_operator_proto_enumTypes[1].Descriptor()
+}
+
+func (CutoverHookState) Type() protoreflect.EnumType {
+	return &file_cellshift_v1_operator_proto_enumTypes[1]
+}
+
+func (x CutoverHookState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CutoverHookState.Descriptor instead.
+func (CutoverHookState) EnumDescriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{1}
+}
+
 type DeadlineState int32
 
 const (
@@ -113,11 +169,11 @@ func (x DeadlineState) String() string {
 }
 
 func (DeadlineState) Descriptor() protoreflect.EnumDescriptor {
-	return file_cellshift_v1_operator_proto_enumTypes[1].Descriptor()
+	return file_cellshift_v1_operator_proto_enumTypes[2].Descriptor()
 }
 
 func (DeadlineState) Type() protoreflect.EnumType {
-	return &file_cellshift_v1_operator_proto_enumTypes[1]
+	return &file_cellshift_v1_operator_proto_enumTypes[2]
 }
 
 func (x DeadlineState) Number() protoreflect.EnumNumber {
@@ -126,7 +182,7 @@ func (x DeadlineState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeadlineState.Descriptor instead.
 func (DeadlineState) EnumDescriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{1}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{2}
 }
 
 type LoadMetric int32
@@ -163,11 +219,11 @@ func (x LoadMetric) String() string {
 }
 
 func (LoadMetric) Descriptor() protoreflect.EnumDescriptor {
-	return file_cellshift_v1_operator_proto_enumTypes[2].Descriptor()
+	return file_cellshift_v1_operator_proto_enumTypes[3].Descriptor()
 }
 
 func (LoadMetric) Type() protoreflect.EnumType {
-	return &file_cellshift_v1_operator_proto_enumTypes[2]
+	return &file_cellshift_v1_operator_proto_enumTypes[3]
 }
 
 func (x LoadMetric) Number() protoreflect.EnumNumber {
@@ -176,7 +232,113 @@ func (x LoadMetric) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadMetric.Descriptor instead.
 func (LoadMetric) EnumDescriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{2}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{3}
+}
+
+type ProcessRole int32
+
+const (
+	ProcessRole_PROCESS_ROLE_UNSPECIFIED ProcessRole = 0
+	ProcessRole_PROCESS_ROLE_CONTROLLER  ProcessRole = 1
+	ProcessRole_PROCESS_ROLE_MOVER       ProcessRole = 2
+	ProcessRole_PROCESS_ROLE_ROUTER      ProcessRole = 3
+)
+
+// Enum value maps for ProcessRole.
+var (
+	ProcessRole_name = map[int32]string{
+		0: "PROCESS_ROLE_UNSPECIFIED",
+		1: "PROCESS_ROLE_CONTROLLER",
+		2: "PROCESS_ROLE_MOVER",
+		3: "PROCESS_ROLE_ROUTER",
+	}
+	ProcessRole_value = map[string]int32{
+		"PROCESS_ROLE_UNSPECIFIED": 0,
+		"PROCESS_ROLE_CONTROLLER":  1,
+		"PROCESS_ROLE_MOVER":       2,
+		"PROCESS_ROLE_ROUTER":      3,
+	}
+)
+
+func (x ProcessRole) Enum() *ProcessRole {
+	p := new(ProcessRole)
+	*p = x
+	return p
+}
+
+func (x ProcessRole) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ProcessRole) Descriptor() protoreflect.EnumDescriptor {
+	return file_cellshift_v1_operator_proto_enumTypes[4].Descriptor()
+}
+
+func (ProcessRole) Type() protoreflect.EnumType {
+	return &file_cellshift_v1_operator_proto_enumTypes[4]
+}
+
+func (x ProcessRole) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ProcessRole.Descriptor instead.
+func (ProcessRole) EnumDescriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{4}
+}
+
+type ProcessState int32
+
+const (
+	ProcessState_PROCESS_STATE_UNSPECIFIED ProcessState = 0
+	ProcessState_PROCESS_STATE_UP          ProcessState = 1
+	// It has stopped calling the controllers without notice.
+	ProcessState_PROCESS_STATE_DOWN ProcessState = 2
+	// It has announced its shutdown. Such a process is not listed.
+	ProcessState_PROCESS_STATE_STOPPED ProcessState = 3
+)
+
+// Enum value maps for ProcessState.
+var (
+	ProcessState_name = map[int32]string{
+		0: "PROCESS_STATE_UNSPECIFIED",
+		1: "PROCESS_STATE_UP",
+		2: "PROCESS_STATE_DOWN",
+		3: "PROCESS_STATE_STOPPED",
+	}
+	ProcessState_value = map[string]int32{
+		"PROCESS_STATE_UNSPECIFIED": 0,
+		"PROCESS_STATE_UP":          1,
+		"PROCESS_STATE_DOWN":        2,
+		"PROCESS_STATE_STOPPED":     3,
+	}
+)
+
+func (x ProcessState) Enum() *ProcessState {
+	p := new(ProcessState)
+	*p = x
+	return p
+}
+
+func (x ProcessState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ProcessState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cellshift_v1_operator_proto_enumTypes[5].Descriptor()
+}
+
+func (ProcessState) Type() protoreflect.EnumType {
+	return &file_cellshift_v1_operator_proto_enumTypes[5]
+}
+
+func (x ProcessState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ProcessState.Descriptor instead.
+func (ProcessState) EnumDescriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 type GetAccessRequest struct {
@@ -270,8 +432,15 @@ type MoveOptions struct {
 	Priority int32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
 	// When long write transactions have delayed the cutover for this long, they are cancelled. Zero means never. A revert does not inherit it.
 	CancelWritersAfterMs int64 `protobuf:"varint,50,opt,name=cancel_writers_after_ms,json=cancelWritersAfterMs,proto3" json:"cancel_writers_after_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The limit of Move.total_pause_ms. Zero selects 5 s.
+	MaxTotalPauseMs int64 `protobuf:"varint,51,opt,name=max_total_pause_ms,json=maxTotalPauseMs,proto3" json:"max_total_pause_ms,omitempty"`
+	// How long the move may delay the tenant's heaviest writers in total. Zero selects 5 minutes.
+	MaxBackPressureMs int64 `protobuf:"varint,52,opt,name=max_back_pressure_ms,json=maxBackPressureMs,proto3" json:"max_back_pressure_ms,omitempty"`
+	NoBackPressure    bool  `protobuf:"varint,53,opt,name=no_back_pressure,json=noBackPressure,proto3" json:"no_back_pressure,omitempty"`
+	// Replaces the fleet's windows for this move, which must be automatic.
+	CutoverWindow *CutoverWindow `protobuf:"bytes,54,opt,name=cutover_window,json=cutoverWindow,proto3" json:"cutover_window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveOptions) Reset() {
@@ -346,6 +515,149 @@ func (x *MoveOptions) GetCancelWritersAfterMs() int64 {
 	return 0
 }
 
+func (x *MoveOptions) GetMaxTotalPauseMs() int64 {
+	if x != nil {
+		return x.MaxTotalPauseMs
+	}
+	return 0
+}
+
+func (x *MoveOptions) GetMaxBackPressureMs() int64 {
+	if x != nil {
+		return x.MaxBackPressureMs
+	}
+	return 0
+}
+
+func (x *MoveOptions) GetNoBackPressure() bool {
+	if x != nil {
+		return x.NoBackPressure
+	}
+	return false
+}
+
+func (x *MoveOptions) GetCutoverWindow() *CutoverWindow {
+	if x != nil {
+		return x.CutoverWindow
+	}
+	return nil
+}
+
+// CutoverWindow is the only period in which a cutover begins and commits without a request.
+type CutoverWindow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartTime     *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutoverWindow) Reset() {
+	*x = CutoverWindow{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutoverWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutoverWindow) ProtoMessage() {}
+
+func (x *CutoverWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutoverWindow.ProtoReflect.Descriptor instead.
+func (*CutoverWindow) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CutoverWindow) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *CutoverWindow) GetEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndTime
+	}
+	return nil
+}
+
+// CutoverHookStatus describes the calls of Settings.cutover_hook_url since the cutover became due.
+type CutoverHookStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	State     CutoverHookState       `protobuf:"varint,1,opt,name=state,proto3,enum=cellshift.v1.CutoverHookState" json:"state,omitempty"`
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// Why the last call did not approve the cutover.
+	Refusal       string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutoverHookStatus) Reset() {
+	*x = CutoverHookStatus{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutoverHookStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutoverHookStatus) ProtoMessage() {}
+
+func (x *CutoverHookStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutoverHookStatus.ProtoReflect.Descriptor instead.
+func (*CutoverHookStatus) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CutoverHookStatus) GetState() CutoverHookState {
+	if x != nil {
+		return x.State
+	}
+	return CutoverHookState_CUTOVER_HOOK_STATE_UNSPECIFIED
+}
+
+func (x *CutoverHookStatus) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *CutoverHookStatus) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 type PhaseChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Phase         Phase                  `protobuf:"varint,1,opt,name=phase,proto3,enum=cellshift.v1.Phase" json:"phase,omitempty"`
@@ -356,7 +668,7 @@ type PhaseChange struct {
 
 func (x *PhaseChange) Reset() {
 	*x = PhaseChange{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[3]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +680,7 @@ func (x *PhaseChange) String() string {
 func (*PhaseChange) ProtoMessage() {}
 
 func (x *PhaseChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[3]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +693,7 @@ func (x *PhaseChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseChange.ProtoReflect.Descriptor instead.
 func (*PhaseChange) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{3}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PhaseChange) GetPhase() Phase {
@@ -414,7 +726,7 @@ type CutoverAttempt struct {
 
 func (x *CutoverAttempt) Reset() {
 	*x = CutoverAttempt{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[4]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +738,7 @@ func (x *CutoverAttempt) String() string {
 func (*CutoverAttempt) ProtoMessage() {}
 
 func (x *CutoverAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[4]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +751,7 @@ func (x *CutoverAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverAttempt.ProtoReflect.Descriptor instead.
 func (*CutoverAttempt) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CutoverAttempt) GetAttempt() int64 {
@@ -501,7 +813,7 @@ type ReverseStatus struct {
 
 func (x *ReverseStatus) Reset() {
 	*x = ReverseStatus{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[5]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +825,7 @@ func (x *ReverseStatus) String() string {
 func (*ReverseStatus) ProtoMessage() {}
 
 func (x *ReverseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[5]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +838,7 @@ func (x *ReverseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReverseStatus.ProtoReflect.Descriptor instead.
 func (*ReverseStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReverseStatus) GetRunning() bool {
@@ -585,7 +897,7 @@ type DeadlineStatus struct {
 
 func (x *DeadlineStatus) Reset() {
 	*x = DeadlineStatus{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[6]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +909,7 @@ func (x *DeadlineStatus) String() string {
 func (*DeadlineStatus) ProtoMessage() {}
 
 func (x *DeadlineStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[6]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +922,7 @@ func (x *DeadlineStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlineStatus.ProtoReflect.Descriptor instead.
 func (*DeadlineStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeadlineStatus) GetState() DeadlineState {
@@ -650,6 +962,8 @@ type Move struct {
 	Error      string `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`
 	// The write pause of the committed cutover.
 	PauseMs float64 `protobuf:"fixed64,11,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	// The sum of the write pauses of all attempts. One that a controller has completed counts with the timeout after which it did so.
+	TotalPauseMs float64 `protobuf:"fixed64,61,opt,name=total_pause_ms,json=totalPauseMs,proto3" json:"total_pause_ms,omitempty"`
 	// The latest attempts, oldest first.
 	Attempts     []*CutoverAttempt      `protobuf:"bytes,12,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	PhaseChanges []*PhaseChange         `protobuf:"bytes,13,rep,name=phase_changes,json=phaseChanges,proto3" json:"phase_changes,omitempty"`
@@ -663,21 +977,24 @@ type Move struct {
 	RetainedCells    []string `protobuf:"bytes,19,rep,name=retained_cells,json=retainedCells,proto3" json:"retained_cells,omitempty"`
 	IsRevert         bool     `protobuf:"varint,20,opt,name=is_revert,json=isRevert,proto3" json:"is_revert,omitempty"`
 	CutoverRequested bool     `protobuf:"varint,21,opt,name=cutover_requested,json=cutoverRequested,proto3" json:"cutover_requested,omitempty"`
+	// When that request ends. Absent if it does not.
+	CutoverRequestExpireTime *timestamppb.Timestamp `protobuf:"bytes,60,opt,name=cutover_request_expire_time,json=cutoverRequestExpireTime,proto3" json:"cutover_request_expire_time,omitempty"`
 	// The audits of the tenant's old copies, oldest first. They remain after the purge, until the next flip.
 	CopyAudits []*CopyAudit `protobuf:"bytes,22,rep,name=copy_audits,json=copyAudits,proto3" json:"copy_audits,omitempty"`
 	// The cell of the tenant's route now. After a restore it can contradict the phase. Empty without a route, and in an earlier move.
 	Owner string `protobuf:"bytes,23,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Absent without a deadline, and after an abort or a failure.
 	Deadline *DeadlineStatus `protobuf:"bytes,30,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	// Sessions that have recently written the tenant's rows without naming it to the guard, with the remedy.
-	Warnings      []string `protobuf:"bytes,50,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Sessions that have recently written the tenant's rows without naming it to the guard, and tables without complete statistics, with the remedy.
+	Warnings      []string           `protobuf:"bytes,50,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	CutoverHook   *CutoverHookStatus `protobuf:"bytes,62,opt,name=cutover_hook,json=cutoverHook,proto3" json:"cutover_hook,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[7]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +1006,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[7]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +1019,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Move) GetId() string {
@@ -782,6 +1099,13 @@ func (x *Move) GetPauseMs() float64 {
 	return 0
 }
 
+func (x *Move) GetTotalPauseMs() float64 {
+	if x != nil {
+		return x.TotalPauseMs
+	}
+	return 0
+}
+
 func (x *Move) GetAttempts() []*CutoverAttempt {
 	if x != nil {
 		return x.Attempts
@@ -852,6 +1176,13 @@ func (x *Move) GetCutoverRequested() bool {
 	return false
 }
 
+func (x *Move) GetCutoverRequestExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CutoverRequestExpireTime
+	}
+	return nil
+}
+
 func (x *Move) GetCopyAudits() []*CopyAudit {
 	if x != nil {
 		return x.CopyAudits
@@ -880,18 +1211,29 @@ func (x *Move) GetWarnings() []string {
 	return nil
 }
 
+func (x *Move) GetCutoverHook() *CutoverHookStatus {
+	if x != nil {
+		return x.CutoverHook
+	}
+	return nil
+}
+
 type MoveRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// If it is set, a command fails unless this is the ID of the tenant's latest move.
-	MoveId        string `protobuf:"bytes,2,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	MoveId string `protobuf:"bytes,2,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	// Only for CutoverMove. If it is set, the request allows no commit after this time has passed.
+	CutoverTimeout *durationpb.Duration `protobuf:"bytes,3,opt,name=cutover_timeout,json=cutoverTimeout,proto3" json:"cutover_timeout,omitempty"`
+	// Only for CutoverMove. The cutover does not wait for the hook.
+	SkipHook      bool `protobuf:"varint,4,opt,name=skip_hook,json=skipHook,proto3" json:"skip_hook,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[8]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1245,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[8]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1258,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveRequest) GetTenant() string {
@@ -933,6 +1275,20 @@ func (x *MoveRequest) GetMoveId() string {
 	return ""
 }
 
+func (x *MoveRequest) GetCutoverTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.CutoverTimeout
+	}
+	return nil
+}
+
+func (x *MoveRequest) GetSkipHook() bool {
+	if x != nil {
+		return x.SkipHook
+	}
+	return false
+}
+
 type MoveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          *Move                  `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
@@ -942,7 +1298,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[9]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1310,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[9]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1323,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveResponse) GetMove() *Move {
@@ -988,7 +1344,7 @@ type ApplyTenancyRequest struct {
 
 func (x *ApplyTenancyRequest) Reset() {
 	*x = ApplyTenancyRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[10]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1356,7 @@ func (x *ApplyTenancyRequest) String() string {
 func (*ApplyTenancyRequest) ProtoMessage() {}
 
 func (x *ApplyTenancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[10]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1369,7 @@ func (x *ApplyTenancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTenancyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTenancyRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ApplyTenancyRequest) GetFile() []byte {
@@ -1041,7 +1397,7 @@ type ApplyTenancyResponse struct {
 
 func (x *ApplyTenancyResponse) Reset() {
 	*x = ApplyTenancyResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[11]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1409,7 @@ func (x *ApplyTenancyResponse) String() string {
 func (*ApplyTenancyResponse) ProtoMessage() {}
 
 func (x *ApplyTenancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[11]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1422,7 @@ func (x *ApplyTenancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTenancyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTenancyResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ApplyTenancyResponse) GetCells() []string {
@@ -1091,7 +1447,7 @@ type GetTenancyRequest struct {
 
 func (x *GetTenancyRequest) Reset() {
 	*x = GetTenancyRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[12]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1459,7 @@ func (x *GetTenancyRequest) String() string {
 func (*GetTenancyRequest) ProtoMessage() {}
 
 func (x *GetTenancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[12]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1472,7 @@ func (x *GetTenancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTenancyRequest.ProtoReflect.Descriptor instead.
 func (*GetTenancyRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 type GetTenancyResponse struct {
@@ -1128,7 +1484,7 @@ type GetTenancyResponse struct {
 
 func (x *GetTenancyResponse) Reset() {
 	*x = GetTenancyResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[13]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1496,7 @@ func (x *GetTenancyResponse) String() string {
 func (*GetTenancyResponse) ProtoMessage() {}
 
 func (x *GetTenancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[13]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1509,7 @@ func (x *GetTenancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTenancyResponse.ProtoReflect.Descriptor instead.
 func (*GetTenancyResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetTenancyResponse) GetFile() []byte {
@@ -1196,7 +1552,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[14]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1564,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[14]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1577,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cell) GetAddress() *CellAddress {
@@ -1356,7 +1712,7 @@ type GlobalTablesStatus struct {
 
 func (x *GlobalTablesStatus) Reset() {
 	*x = GlobalTablesStatus{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1724,7 @@ func (x *GlobalTablesStatus) String() string {
 func (*GlobalTablesStatus) ProtoMessage() {}
 
 func (x *GlobalTablesStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[15]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1737,7 @@ func (x *GlobalTablesStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GlobalTablesStatus.ProtoReflect.Descriptor instead.
 func (*GlobalTablesStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GlobalTablesStatus) GetIsHome() bool {
@@ -1405,6 +1761,156 @@ func (x *GlobalTablesStatus) GetLagSeconds() float64 {
 	return 0
 }
 
+type PlanCellRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dsn           string                 `protobuf:"bytes,1,opt,name=dsn,proto3" json:"dsn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanCellRequest) Reset() {
+	*x = PlanCellRequest{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanCellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanCellRequest) ProtoMessage() {}
+
+func (x *PlanCellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanCellRequest.ProtoReflect.Descriptor instead.
+func (*PlanCellRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PlanCellRequest) GetDsn() string {
+	if x != nil {
+		return x.Dsn
+	}
+	return ""
+}
+
+type ProvisionCellRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name that AddCell will get. If that cell is registered, the call does nothing.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Dsn  string `protobuf:"bytes,2,opt,name=dsn,proto3" json:"dsn,omitempty"`
+	// The cell to copy.
+	Template      string `protobuf:"bytes,3,opt,name=template,proto3" json:"template,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProvisionCellRequest) Reset() {
+	*x = ProvisionCellRequest{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProvisionCellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProvisionCellRequest) ProtoMessage() {}
+
+func (x *ProvisionCellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProvisionCellRequest.ProtoReflect.Descriptor instead.
+func (*ProvisionCellRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ProvisionCellRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ProvisionCellRequest) GetDsn() string {
+	if x != nil {
+		return x.Dsn
+	}
+	return ""
+}
+
+func (x *ProvisionCellRequest) GetTemplate() string {
+	if x != nil {
+		return x.Template
+	}
+	return ""
+}
+
+type ProblemsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Problems      []*Problem             `protobuf:"bytes,1,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProblemsResponse) Reset() {
+	*x = ProblemsResponse{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProblemsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProblemsResponse) ProtoMessage() {}
+
+func (x *ProblemsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProblemsResponse.ProtoReflect.Descriptor instead.
+func (*ProblemsResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ProblemsResponse) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 type AddCellRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1421,7 +1927,7 @@ type AddCellRequest struct {
 
 func (x *AddCellRequest) Reset() {
 	*x = AddCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1939,7 @@ func (x *AddCellRequest) String() string {
 func (*AddCellRequest) ProtoMessage() {}
 
 func (x *AddCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[16]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1952,7 @@ func (x *AddCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCellRequest.ProtoReflect.Descriptor instead.
 func (*AddCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddCellRequest) GetName() string {
@@ -1497,7 +2003,7 @@ type AddCellResponse struct {
 
 func (x *AddCellResponse) Reset() {
 	*x = AddCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +2015,7 @@ func (x *AddCellResponse) String() string {
 func (*AddCellResponse) ProtoMessage() {}
 
 func (x *AddCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[17]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +2028,7 @@ func (x *AddCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCellResponse.ProtoReflect.Descriptor instead.
 func (*AddCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddCellResponse) GetCell() *Cell {
@@ -1559,7 +2065,7 @@ type PlanSequenceJumpsRequest struct {
 
 func (x *PlanSequenceJumpsRequest) Reset() {
 	*x = PlanSequenceJumpsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +2077,7 @@ func (x *PlanSequenceJumpsRequest) String() string {
 func (*PlanSequenceJumpsRequest) ProtoMessage() {}
 
 func (x *PlanSequenceJumpsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[18]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +2090,7 @@ func (x *PlanSequenceJumpsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSequenceJumpsRequest.ProtoReflect.Descriptor instead.
 func (*PlanSequenceJumpsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PlanSequenceJumpsRequest) GetChange() isPlanSequenceJumpsRequest_Change {
@@ -1641,7 +2147,7 @@ type SequenceJump struct {
 
 func (x *SequenceJump) Reset() {
 	*x = SequenceJump{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +2159,7 @@ func (x *SequenceJump) String() string {
 func (*SequenceJump) ProtoMessage() {}
 
 func (x *SequenceJump) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[19]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +2172,7 @@ func (x *SequenceJump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceJump.ProtoReflect.Descriptor instead.
 func (*SequenceJump) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SequenceJump) GetCell() string {
@@ -1698,15 +2204,17 @@ func (x *SequenceJump) GetToValue() int64 {
 }
 
 type PlanSequenceJumpsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jumps         []*SequenceJump        `protobuf:"bytes,1,rep,name=jumps,proto3" json:"jumps,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jumps []*SequenceJump        `protobuf:"bytes,1,rep,name=jumps,proto3" json:"jumps,omitempty"`
+	// For a tenancy file: the open sessions that its new guarded roles would affect.
+	Problems      []*Problem `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanSequenceJumpsResponse) Reset() {
 	*x = PlanSequenceJumpsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +2226,7 @@ func (x *PlanSequenceJumpsResponse) String() string {
 func (*PlanSequenceJumpsResponse) ProtoMessage() {}
 
 func (x *PlanSequenceJumpsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[20]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,12 +2239,19 @@ func (x *PlanSequenceJumpsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSequenceJumpsResponse.ProtoReflect.Descriptor instead.
 func (*PlanSequenceJumpsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PlanSequenceJumpsResponse) GetJumps() []*SequenceJump {
 	if x != nil {
 		return x.Jumps
+	}
+	return nil
+}
+
+func (x *PlanSequenceJumpsResponse) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
 	}
 	return nil
 }
@@ -1749,7 +2264,7 @@ type ListCellsRequest struct {
 
 func (x *ListCellsRequest) Reset() {
 	*x = ListCellsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +2276,7 @@ func (x *ListCellsRequest) String() string {
 func (*ListCellsRequest) ProtoMessage() {}
 
 func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[21]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +2289,7 @@ func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsRequest.ProtoReflect.Descriptor instead.
 func (*ListCellsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 type ListCellsResponse struct {
@@ -1786,7 +2301,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +2313,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[22]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +2326,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListCellsResponse) GetCells() []*Cell {
@@ -1834,7 +2349,7 @@ type RemoveCellRequest struct {
 
 func (x *RemoveCellRequest) Reset() {
 	*x = RemoveCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2361,7 @@ func (x *RemoveCellRequest) String() string {
 func (*RemoveCellRequest) ProtoMessage() {}
 
 func (x *RemoveCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[23]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2374,7 @@ func (x *RemoveCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCellRequest.ProtoReflect.Descriptor instead.
 func (*RemoveCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveCellRequest) GetName() string {
@@ -1892,7 +2407,7 @@ type RemoveCellResponse struct {
 
 func (x *RemoveCellResponse) Reset() {
 	*x = RemoveCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2419,7 @@ func (x *RemoveCellResponse) String() string {
 func (*RemoveCellResponse) ProtoMessage() {}
 
 func (x *RemoveCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[24]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2432,7 @@ func (x *RemoveCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCellResponse.ProtoReflect.Descriptor instead.
 func (*RemoveCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveCellResponse) GetRemovedTenantCount() int64 {
@@ -1942,7 +2457,7 @@ type ProposedMove struct {
 
 func (x *ProposedMove) Reset() {
 	*x = ProposedMove{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2469,7 @@ func (x *ProposedMove) String() string {
 func (*ProposedMove) ProtoMessage() {}
 
 func (x *ProposedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[25]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2482,7 @@ func (x *ProposedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposedMove.ProtoReflect.Descriptor instead.
 func (*ProposedMove) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ProposedMove) GetTenant() string {
@@ -2028,7 +2543,7 @@ type DrainCellRequest struct {
 
 func (x *DrainCellRequest) Reset() {
 	*x = DrainCellRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2555,7 @@ func (x *DrainCellRequest) String() string {
 func (*DrainCellRequest) ProtoMessage() {}
 
 func (x *DrainCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[26]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2568,7 @@ func (x *DrainCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCellRequest.ProtoReflect.Descriptor instead.
 func (*DrainCellRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DrainCellRequest) GetName() string {
@@ -2102,7 +2617,7 @@ type DrainCellResponse struct {
 
 func (x *DrainCellResponse) Reset() {
 	*x = DrainCellResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2629,7 @@ func (x *DrainCellResponse) String() string {
 func (*DrainCellResponse) ProtoMessage() {}
 
 func (x *DrainCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[27]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2642,7 @@ func (x *DrainCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCellResponse.ProtoReflect.Descriptor instead.
 func (*DrainCellResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrainCellResponse) GetMoves() []*ProposedMove {
@@ -2140,6 +2655,104 @@ func (x *DrainCellResponse) GetMoves() []*ProposedMove {
 func (x *DrainCellResponse) GetSkippedTenants() []string {
 	if x != nil {
 		return x.SkippedTenants
+	}
+	return nil
+}
+
+type PurgeCellRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Only lists the old copies, with the errors that the call would return.
+	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeCellRequest) Reset() {
+	*x = PurgeCellRequest{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeCellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeCellRequest) ProtoMessage() {}
+
+func (x *PurgeCellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeCellRequest.ProtoReflect.Descriptor instead.
+func (*PurgeCellRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *PurgeCellRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PurgeCellRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type PurgeCellResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the tenants' keys.
+	Results       []*StartMoveResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeCellResponse) Reset() {
+	*x = PurgeCellResponse{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeCellResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeCellResponse) ProtoMessage() {}
+
+func (x *PurgeCellResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeCellResponse.ProtoReflect.Descriptor instead.
+func (*PurgeCellResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *PurgeCellResponse) GetResults() []*StartMoveResult {
+	if x != nil {
+		return x.Results
 	}
 	return nil
 }
@@ -2158,7 +2771,7 @@ type RebalanceRequest struct {
 
 func (x *RebalanceRequest) Reset() {
 	*x = RebalanceRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2783,7 @@ func (x *RebalanceRequest) String() string {
 func (*RebalanceRequest) ProtoMessage() {}
 
 func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[28]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2796,7 @@ func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RebalanceRequest) GetMetric() LoadMetric {
@@ -2223,7 +2836,7 @@ type RebalanceResponse struct {
 
 func (x *RebalanceResponse) Reset() {
 	*x = RebalanceResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2848,7 @@ func (x *RebalanceResponse) String() string {
 func (*RebalanceResponse) ProtoMessage() {}
 
 func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[29]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2861,7 @@ func (x *RebalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RebalanceResponse) GetMoves() []*ProposedMove {
@@ -2268,7 +2881,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2893,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[30]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2906,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreateTenantRequest) GetTenant() string {
@@ -2319,7 +2932,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2944,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[31]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2957,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CreateTenantResponse) GetRoute() *Route {
@@ -2363,7 +2976,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2988,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[32]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +3001,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DeleteTenantRequest) GetTenant() string {
@@ -2408,7 +3021,7 @@ type DeleteTenantResponse struct {
 
 func (x *DeleteTenantResponse) Reset() {
 	*x = DeleteTenantResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +3033,7 @@ func (x *DeleteTenantResponse) String() string {
 func (*DeleteTenantResponse) ProtoMessage() {}
 
 func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[33]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +3046,7 @@ func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTenantResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DeleteTenantResponse) GetCell() string {
@@ -2451,7 +3064,7 @@ type BeginMigrationRequest struct {
 
 func (x *BeginMigrationRequest) Reset() {
 	*x = BeginMigrationRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +3076,7 @@ func (x *BeginMigrationRequest) String() string {
 func (*BeginMigrationRequest) ProtoMessage() {}
 
 func (x *BeginMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[34]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +3089,7 @@ func (x *BeginMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMigrationRequest.ProtoReflect.Descriptor instead.
 func (*BeginMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{41}
 }
 
 type BeginMigrationResponse struct {
@@ -2490,7 +3103,7 @@ type BeginMigrationResponse struct {
 
 func (x *BeginMigrationResponse) Reset() {
 	*x = BeginMigrationResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +3115,7 @@ func (x *BeginMigrationResponse) String() string {
 func (*BeginMigrationResponse) ProtoMessage() {}
 
 func (x *BeginMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[35]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +3128,7 @@ func (x *BeginMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginMigrationResponse.ProtoReflect.Descriptor instead.
 func (*BeginMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BeginMigrationResponse) GetId() string {
@@ -2542,7 +3155,7 @@ type EndMigrationRequest struct {
 
 func (x *EndMigrationRequest) Reset() {
 	*x = EndMigrationRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +3167,7 @@ func (x *EndMigrationRequest) String() string {
 func (*EndMigrationRequest) ProtoMessage() {}
 
 func (x *EndMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[36]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +3180,7 @@ func (x *EndMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndMigrationRequest.ProtoReflect.Descriptor instead.
 func (*EndMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EndMigrationRequest) GetId() string {
@@ -2589,7 +3202,7 @@ type EndMigrationResponse struct {
 
 func (x *EndMigrationResponse) Reset() {
 	*x = EndMigrationResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +3214,7 @@ func (x *EndMigrationResponse) String() string {
 func (*EndMigrationResponse) ProtoMessage() {}
 
 func (x *EndMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[37]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +3227,7 @@ func (x *EndMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndMigrationResponse.ProtoReflect.Descriptor instead.
 func (*EndMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{37}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EndMigrationResponse) GetDifferences() []string {
@@ -2643,14 +3256,16 @@ type Tenant struct {
 	// Other cells that hold a root row with this key.
 	DuplicateCells []string `protobuf:"bytes,6,rep,name=duplicate_cells,json=duplicateCells,proto3" json:"duplicate_cells,omitempty"`
 	// The latest move is paused.
-	Paused        bool `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Paused bool `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	// What the sample can have missed. A smaller size_bytes means only that the tenant is probably below this.
+	SizeResolutionBytes int64 `protobuf:"varint,8,opt,name=size_resolution_bytes,json=sizeResolutionBytes,proto3" json:"size_resolution_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +3277,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[38]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +3290,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{38}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Tenant) GetRoute() *Route {
@@ -2727,6 +3342,13 @@ func (x *Tenant) GetPaused() bool {
 	return false
 }
 
+func (x *Tenant) GetSizeResolutionBytes() int64 {
+	if x != nil {
+		return x.SizeResolutionBytes
+	}
+	return 0
+}
+
 type ListTenantsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects every cell.
@@ -2741,7 +3363,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +3375,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[39]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +3388,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{39}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListTenantsRequest) GetCell() string {
@@ -2801,7 +3423,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +3435,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[40]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +3448,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{40}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -2844,17 +3466,19 @@ func (x *ListTenantsResponse) GetWarnings() []string {
 }
 
 type PlanMoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Target        string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
-	OnCollision   CollisionPolicy        `protobuf:"varint,3,opt,name=on_collision,json=onCollision,proto3,enum=cellshift.v1.CollisionPolicy" json:"on_collision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Tenant      string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Target      string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	OnCollision CollisionPolicy        `protobuf:"varint,3,opt,name=on_collision,json=onCollision,proto3,enum=cellshift.v1.CollisionPolicy" json:"on_collision,omitempty"`
+	// The estimates follow this rate limit. Zero means none.
+	MaxBytesPerSecond int64 `protobuf:"varint,4,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PlanMoveRequest) Reset() {
 	*x = PlanMoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +3490,7 @@ func (x *PlanMoveRequest) String() string {
 func (*PlanMoveRequest) ProtoMessage() {}
 
 func (x *PlanMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[41]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +3503,7 @@ func (x *PlanMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMoveRequest.ProtoReflect.Descriptor instead.
 func (*PlanMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{41}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PlanMoveRequest) GetTenant() string {
@@ -2903,18 +3527,28 @@ func (x *PlanMoveRequest) GetOnCollision() CollisionPolicy {
 	return CollisionPolicy_COLLISION_POLICY_UNSPECIFIED
 }
 
+func (x *PlanMoveRequest) GetMaxBytesPerSecond() int64 {
+	if x != nil {
+		return x.MaxBytesPerSecond
+	}
+	return 0
+}
+
 type PlanMoveResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Target        string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
-	Plan          *Plan                  `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Target string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Plan   *Plan                  `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The median write pause of the fleet's latest cutovers, and their number, which can be zero.
+	ExpectedPauseMs  float64 `protobuf:"fixed64,4,opt,name=expected_pause_ms,json=expectedPauseMs,proto3" json:"expected_pause_ms,omitempty"`
+	PauseSampleCount int32   `protobuf:"varint,5,opt,name=pause_sample_count,json=pauseSampleCount,proto3" json:"pause_sample_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PlanMoveResponse) Reset() {
 	*x = PlanMoveResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3560,7 @@ func (x *PlanMoveResponse) String() string {
 func (*PlanMoveResponse) ProtoMessage() {}
 
 func (x *PlanMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[42]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3573,7 @@ func (x *PlanMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMoveResponse.ProtoReflect.Descriptor instead.
 func (*PlanMoveResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{42}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PlanMoveResponse) GetSource() string {
@@ -2963,6 +3597,20 @@ func (x *PlanMoveResponse) GetPlan() *Plan {
 	return nil
 }
 
+func (x *PlanMoveResponse) GetExpectedPauseMs() float64 {
+	if x != nil {
+		return x.ExpectedPauseMs
+	}
+	return 0
+}
+
+func (x *PlanMoveResponse) GetPauseSampleCount() int32 {
+	if x != nil {
+		return x.PauseSampleCount
+	}
+	return 0
+}
+
 type StartMoveRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tenant  string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -2976,7 +3624,7 @@ type StartMoveRequest struct {
 
 func (x *StartMoveRequest) Reset() {
 	*x = StartMoveRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3636,7 @@ func (x *StartMoveRequest) String() string {
 func (*StartMoveRequest) ProtoMessage() {}
 
 func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[43]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3649,7 @@ func (x *StartMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveRequest.ProtoReflect.Descriptor instead.
 func (*StartMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{43}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StartMoveRequest) GetTenant() string {
@@ -3041,7 +3689,7 @@ type StartMovesRequest struct {
 
 func (x *StartMovesRequest) Reset() {
 	*x = StartMovesRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +3701,7 @@ func (x *StartMovesRequest) String() string {
 func (*StartMovesRequest) ProtoMessage() {}
 
 func (x *StartMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[44]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +3714,7 @@ func (x *StartMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMovesRequest.ProtoReflect.Descriptor instead.
 func (*StartMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{44}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StartMovesRequest) GetMoves() []*StartMoveRequest {
@@ -3087,7 +3735,7 @@ type StartMoveResult struct {
 
 func (x *StartMoveResult) Reset() {
 	*x = StartMoveResult{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3747,7 @@ func (x *StartMoveResult) String() string {
 func (*StartMoveResult) ProtoMessage() {}
 
 func (x *StartMoveResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[45]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3760,7 @@ func (x *StartMoveResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveResult.ProtoReflect.Descriptor instead.
 func (*StartMoveResult) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{45}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StartMoveResult) GetTenant() string {
@@ -3146,7 +3794,7 @@ type StartMovesResponse struct {
 
 func (x *StartMovesResponse) Reset() {
 	*x = StartMovesResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3806,7 @@ func (x *StartMovesResponse) String() string {
 func (*StartMovesResponse) ProtoMessage() {}
 
 func (x *StartMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[46]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3819,7 @@ func (x *StartMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMovesResponse.ProtoReflect.Descriptor instead.
 func (*StartMovesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{46}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StartMovesResponse) GetResults() []*StartMoveResult {
@@ -3198,7 +3846,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3858,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[47]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3871,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{47}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListMovesRequest) GetActiveOnly() bool {
@@ -3264,7 +3912,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3924,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[48]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3937,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{48}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -3306,13 +3954,16 @@ type ProgressSample struct {
 	RetainedWalBytes int64                  `protobuf:"varint,3,opt,name=retained_wal_bytes,json=retainedWalBytes,proto3" json:"retained_wal_bytes,omitempty"`
 	RowsCopied       int64                  `protobuf:"varint,4,opt,name=rows_copied,json=rowsCopied,proto3" json:"rows_copied,omitempty"`
 	BytesPerSecond   float64                `protobuf:"fixed64,5,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The 99th percentile of the requests that the routers have served for the cells' other tenants. Zero if it is unknown.
+	SourceNeighbourP99Ms float64 `protobuf:"fixed64,6,opt,name=source_neighbour_p99_ms,json=sourceNeighbourP99Ms,proto3" json:"source_neighbour_p99_ms,omitempty"`
+	TargetNeighbourP99Ms float64 `protobuf:"fixed64,7,opt,name=target_neighbour_p99_ms,json=targetNeighbourP99Ms,proto3" json:"target_neighbour_p99_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ProgressSample) Reset() {
 	*x = ProgressSample{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3975,7 @@ func (x *ProgressSample) String() string {
 func (*ProgressSample) ProtoMessage() {}
 
 func (x *ProgressSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[49]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3988,7 @@ func (x *ProgressSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressSample.ProtoReflect.Descriptor instead.
 func (*ProgressSample) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{49}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ProgressSample) GetTime() *timestamppb.Timestamp {
@@ -3375,6 +4026,20 @@ func (x *ProgressSample) GetBytesPerSecond() float64 {
 	return 0
 }
 
+func (x *ProgressSample) GetSourceNeighbourP99Ms() float64 {
+	if x != nil {
+		return x.SourceNeighbourP99Ms
+	}
+	return 0
+}
+
+func (x *ProgressSample) GetTargetNeighbourP99Ms() float64 {
+	if x != nil {
+		return x.TargetNeighbourP99Ms
+	}
+	return 0
+}
+
 type GetMoveHistoryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Samples       []*ProgressSample      `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
@@ -3384,7 +4049,7 @@ type GetMoveHistoryResponse struct {
 
 func (x *GetMoveHistoryResponse) Reset() {
 	*x = GetMoveHistoryResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +4061,7 @@ func (x *GetMoveHistoryResponse) String() string {
 func (*GetMoveHistoryResponse) ProtoMessage() {}
 
 func (x *GetMoveHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[50]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +4074,7 @@ func (x *GetMoveHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMoveHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetMoveHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{50}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetMoveHistoryResponse) GetSamples() []*ProgressSample {
@@ -3430,7 +4095,7 @@ type RestorePreservedRowsRequest struct {
 
 func (x *RestorePreservedRowsRequest) Reset() {
 	*x = RestorePreservedRowsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +4107,7 @@ func (x *RestorePreservedRowsRequest) String() string {
 func (*RestorePreservedRowsRequest) ProtoMessage() {}
 
 func (x *RestorePreservedRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[51]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3455,7 +4120,7 @@ func (x *RestorePreservedRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePreservedRowsRequest.ProtoReflect.Descriptor instead.
 func (*RestorePreservedRowsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{51}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RestorePreservedRowsRequest) GetTenant() string {
@@ -3483,13 +4148,18 @@ type SetMoveLimitsRequest struct {
 	// The Unix epoch removes the deadline.
 	Deadline             *timestamppb.Timestamp `protobuf:"bytes,30,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	CancelWritersAfterMs *int64                 `protobuf:"varint,50,opt,name=cancel_writers_after_ms,json=cancelWritersAfterMs,proto3,oneof" json:"cancel_writers_after_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	MaxTotalPauseMs      *int64                 `protobuf:"varint,51,opt,name=max_total_pause_ms,json=maxTotalPauseMs,proto3,oneof" json:"max_total_pause_ms,omitempty"`
+	MaxBackPressureMs    *int64                 `protobuf:"varint,52,opt,name=max_back_pressure_ms,json=maxBackPressureMs,proto3,oneof" json:"max_back_pressure_ms,omitempty"`
+	NoBackPressure       *bool                  `protobuf:"varint,53,opt,name=no_back_pressure,json=noBackPressure,proto3,oneof" json:"no_back_pressure,omitempty"`
+	// Makes the move automatic. An empty window removes the move's own, and keeps its mode.
+	CutoverWindow *CutoverWindow `protobuf:"bytes,54,opt,name=cutover_window,json=cutoverWindow,proto3" json:"cutover_window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetMoveLimitsRequest) Reset() {
 	*x = SetMoveLimitsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +4171,7 @@ func (x *SetMoveLimitsRequest) String() string {
 func (*SetMoveLimitsRequest) ProtoMessage() {}
 
 func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[52]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +4184,7 @@ func (x *SetMoveLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMoveLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetMoveLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{52}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SetMoveLimitsRequest) GetTenant() string {
@@ -3566,6 +4236,34 @@ func (x *SetMoveLimitsRequest) GetCancelWritersAfterMs() int64 {
 	return 0
 }
 
+func (x *SetMoveLimitsRequest) GetMaxTotalPauseMs() int64 {
+	if x != nil && x.MaxTotalPauseMs != nil {
+		return *x.MaxTotalPauseMs
+	}
+	return 0
+}
+
+func (x *SetMoveLimitsRequest) GetMaxBackPressureMs() int64 {
+	if x != nil && x.MaxBackPressureMs != nil {
+		return *x.MaxBackPressureMs
+	}
+	return 0
+}
+
+func (x *SetMoveLimitsRequest) GetNoBackPressure() bool {
+	if x != nil && x.NoBackPressure != nil {
+		return *x.NoBackPressure
+	}
+	return false
+}
+
+func (x *SetMoveLimitsRequest) GetCutoverWindow() *CutoverWindow {
+	if x != nil {
+		return x.CutoverWindow
+	}
+	return nil
+}
+
 // Settings holds the fleet's scheduler settings.
 type Settings struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -3585,14 +4283,18 @@ type Settings struct {
 	// The longest time for which a cutover attempt may pause writes. At most 5 s.
 	MaxPause *durationpb.Duration `protobuf:"bytes,9,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
 	// Deletes a moved tenant's old copies once their audits have passed and the reverse duration has elapsed.
-	AutoPurge     bool `protobuf:"varint,10,opt,name=auto_purge,json=autoPurge,proto3" json:"auto_purge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AutoPurge bool `protobuf:"varint,10,opt,name=auto_purge,json=autoPurge,proto3" json:"auto_purge,omitempty"`
+	// Receives a POST about each second while a cutover is due, and holds it until the status is 200 or 204. Responses show only its scheme and host.
+	CutoverHookUrl string `protobuf:"bytes,11,opt,name=cutover_hook_url,json=cutoverHookUrl,proto3" json:"cutover_hook_url,omitempty"`
+	// After this time without an approval, the move waits for CutoverMove or the next window.
+	CutoverHookTimeout *durationpb.Duration `protobuf:"bytes,12,opt,name=cutover_hook_timeout,json=cutoverHookTimeout,proto3" json:"cutover_hook_timeout,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +4306,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[53]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +4319,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{53}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Settings) GetMaxMoves() int32 {
@@ -3690,6 +4392,20 @@ func (x *Settings) GetAutoPurge() bool {
 	return false
 }
 
+func (x *Settings) GetCutoverHookUrl() string {
+	if x != nil {
+		return x.CutoverHookUrl
+	}
+	return ""
+}
+
+func (x *Settings) GetCutoverHookTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.CutoverHookTimeout
+	}
+	return nil
+}
+
 type GetSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3698,7 +4414,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +4426,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[54]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +4439,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{54}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
 }
 
 type CutoverWindows struct {
@@ -3735,7 +4451,7 @@ type CutoverWindows struct {
 
 func (x *CutoverWindows) Reset() {
 	*x = CutoverWindows{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +4463,7 @@ func (x *CutoverWindows) String() string {
 func (*CutoverWindows) ProtoMessage() {}
 
 func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[55]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +4476,7 @@ func (x *CutoverWindows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverWindows.ProtoReflect.Descriptor instead.
 func (*CutoverWindows) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{55}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CutoverWindows) GetWindows() []string {
@@ -3771,24 +4487,26 @@ func (x *CutoverWindows) GetWindows() []string {
 }
 
 type UpdateSettingsRequest struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	MaxMoves          *int32                 `protobuf:"varint,1,opt,name=max_moves,json=maxMoves,proto3,oneof" json:"max_moves,omitempty"`
-	MaxMovesPerSource *int32                 `protobuf:"varint,2,opt,name=max_moves_per_source,json=maxMovesPerSource,proto3,oneof" json:"max_moves_per_source,omitempty"`
-	MaxMovesPerTarget *int32                 `protobuf:"varint,3,opt,name=max_moves_per_target,json=maxMovesPerTarget,proto3,oneof" json:"max_moves_per_target,omitempty"`
-	CutoverWindows    *CutoverWindows        `protobuf:"bytes,4,opt,name=cutover_windows,json=cutoverWindows,proto3" json:"cutover_windows,omitempty"`
-	ReverseDuration   *durationpb.Duration   `protobuf:"bytes,5,opt,name=reverse_duration,json=reverseDuration,proto3" json:"reverse_duration,omitempty"`
-	WalBudgetBytes    *int64                 `protobuf:"varint,6,opt,name=wal_budget_bytes,json=walBudgetBytes,proto3,oneof" json:"wal_budget_bytes,omitempty"`
-	WebhookUrl        *string                `protobuf:"bytes,7,opt,name=webhook_url,json=webhookUrl,proto3,oneof" json:"webhook_url,omitempty"`
-	MaxReverseJobs    *int32                 `protobuf:"varint,8,opt,name=max_reverse_jobs,json=maxReverseJobs,proto3,oneof" json:"max_reverse_jobs,omitempty"`
-	MaxPause          *durationpb.Duration   `protobuf:"bytes,9,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
-	AutoPurge         *bool                  `protobuf:"varint,10,opt,name=auto_purge,json=autoPurge,proto3,oneof" json:"auto_purge,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	MaxMoves           *int32                 `protobuf:"varint,1,opt,name=max_moves,json=maxMoves,proto3,oneof" json:"max_moves,omitempty"`
+	MaxMovesPerSource  *int32                 `protobuf:"varint,2,opt,name=max_moves_per_source,json=maxMovesPerSource,proto3,oneof" json:"max_moves_per_source,omitempty"`
+	MaxMovesPerTarget  *int32                 `protobuf:"varint,3,opt,name=max_moves_per_target,json=maxMovesPerTarget,proto3,oneof" json:"max_moves_per_target,omitempty"`
+	CutoverWindows     *CutoverWindows        `protobuf:"bytes,4,opt,name=cutover_windows,json=cutoverWindows,proto3" json:"cutover_windows,omitempty"`
+	ReverseDuration    *durationpb.Duration   `protobuf:"bytes,5,opt,name=reverse_duration,json=reverseDuration,proto3" json:"reverse_duration,omitempty"`
+	WalBudgetBytes     *int64                 `protobuf:"varint,6,opt,name=wal_budget_bytes,json=walBudgetBytes,proto3,oneof" json:"wal_budget_bytes,omitempty"`
+	WebhookUrl         *string                `protobuf:"bytes,7,opt,name=webhook_url,json=webhookUrl,proto3,oneof" json:"webhook_url,omitempty"`
+	MaxReverseJobs     *int32                 `protobuf:"varint,8,opt,name=max_reverse_jobs,json=maxReverseJobs,proto3,oneof" json:"max_reverse_jobs,omitempty"`
+	MaxPause           *durationpb.Duration   `protobuf:"bytes,9,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
+	AutoPurge          *bool                  `protobuf:"varint,10,opt,name=auto_purge,json=autoPurge,proto3,oneof" json:"auto_purge,omitempty"`
+	CutoverHookUrl     *string                `protobuf:"bytes,11,opt,name=cutover_hook_url,json=cutoverHookUrl,proto3,oneof" json:"cutover_hook_url,omitempty"`
+	CutoverHookTimeout *durationpb.Duration   `protobuf:"bytes,12,opt,name=cutover_hook_timeout,json=cutoverHookTimeout,proto3" json:"cutover_hook_timeout,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +4518,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[56]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +4531,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{56}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *UpdateSettingsRequest) GetMaxMoves() int32 {
@@ -3886,6 +4604,20 @@ func (x *UpdateSettingsRequest) GetAutoPurge() bool {
 	return false
 }
 
+func (x *UpdateSettingsRequest) GetCutoverHookUrl() string {
+	if x != nil && x.CutoverHookUrl != nil {
+		return *x.CutoverHookUrl
+	}
+	return ""
+}
+
+func (x *UpdateSettingsRequest) GetCutoverHookTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.CutoverHookTimeout
+	}
+	return nil
+}
+
 type SettingsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -3895,7 +4627,7 @@ type SettingsResponse struct {
 
 func (x *SettingsResponse) Reset() {
 	*x = SettingsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +4639,7 @@ func (x *SettingsResponse) String() string {
 func (*SettingsResponse) ProtoMessage() {}
 
 func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[57]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,12 +4652,171 @@ func (x *SettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsResponse.ProtoReflect.Descriptor instead.
 func (*SettingsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{57}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SettingsResponse) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+type Process struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Role  ProcessRole            `protobuf:"varint,1,opt,name=role,proto3,enum=cellshift.v1.ProcessRole" json:"role,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	State ProcessState           `protobuf:"varint,3,opt,name=state,proto3,enum=cellshift.v1.ProcessState" json:"state,omitempty"`
+	// Empty for a release that does not report it.
+	Version string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	// Its last call. Absent while it is up.
+	LastContactTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=last_contact_time,json=lastContactTime,proto3" json:"last_contact_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Process) Reset() {
+	*x = Process{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Process) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Process) ProtoMessage() {}
+
+func (x *Process) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Process.ProtoReflect.Descriptor instead.
+func (*Process) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *Process) GetRole() ProcessRole {
+	if x != nil {
+		return x.Role
+	}
+	return ProcessRole_PROCESS_ROLE_UNSPECIFIED
+}
+
+func (x *Process) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Process) GetState() ProcessState {
+	if x != nil {
+		return x.State
+	}
+	return ProcessState_PROCESS_STATE_UNSPECIFIED
+}
+
+func (x *Process) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Process) GetLastContactTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastContactTime
+	}
+	return nil
+}
+
+type ListProcessesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListProcessesRequest) Reset() {
+	*x = ListProcessesRequest{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProcessesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProcessesRequest) ProtoMessage() {}
+
+func (x *ListProcessesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProcessesRequest.ProtoReflect.Descriptor instead.
+func (*ListProcessesRequest) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{66}
+}
+
+type ListProcessesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of role and name.
+	Processes     []*Process `protobuf:"bytes,1,rep,name=processes,proto3" json:"processes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListProcessesResponse) Reset() {
+	*x = ListProcessesResponse{}
+	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProcessesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProcessesResponse) ProtoMessage() {}
+
+func (x *ListProcessesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProcessesResponse.ProtoReflect.Descriptor instead.
+func (*ListProcessesResponse) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *ListProcessesResponse) GetProcesses() []*Process {
+	if x != nil {
+		return x.Processes
 	}
 	return nil
 }
@@ -3942,7 +4833,7 @@ type Mover struct {
 
 func (x *Mover) Reset() {
 	*x = Mover{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +4845,7 @@ func (x *Mover) String() string {
 func (*Mover) ProtoMessage() {}
 
 func (x *Mover) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[58]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +4858,7 @@ func (x *Mover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mover.ProtoReflect.Descriptor instead.
 func (*Mover) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{58}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Mover) GetName() string {
@@ -4006,7 +4897,7 @@ type ListMoversRequest struct {
 
 func (x *ListMoversRequest) Reset() {
 	*x = ListMoversRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4909,7 @@ func (x *ListMoversRequest) String() string {
 func (*ListMoversRequest) ProtoMessage() {}
 
 func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[59]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4922,7 @@ func (x *ListMoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversRequest.ProtoReflect.Descriptor instead.
 func (*ListMoversRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{59}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{69}
 }
 
 type ListMoversResponse struct {
@@ -4043,7 +4934,7 @@ type ListMoversResponse struct {
 
 func (x *ListMoversResponse) Reset() {
 	*x = ListMoversResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4946,7 @@ func (x *ListMoversResponse) String() string {
 func (*ListMoversResponse) ProtoMessage() {}
 
 func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[60]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4959,7 @@ func (x *ListMoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMoversResponse.ProtoReflect.Descriptor instead.
 func (*ListMoversResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{60}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListMoversResponse) GetMovers() []*Mover {
@@ -4089,7 +4980,7 @@ type DrainMoverRequest struct {
 
 func (x *DrainMoverRequest) Reset() {
 	*x = DrainMoverRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4992,7 @@ func (x *DrainMoverRequest) String() string {
 func (*DrainMoverRequest) ProtoMessage() {}
 
 func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[61]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +5005,7 @@ func (x *DrainMoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverRequest.ProtoReflect.Descriptor instead.
 func (*DrainMoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{61}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DrainMoverRequest) GetName() string {
@@ -4139,7 +5030,7 @@ type DrainMoverResponse struct {
 
 func (x *DrainMoverResponse) Reset() {
 	*x = DrainMoverResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4151,7 +5042,7 @@ func (x *DrainMoverResponse) String() string {
 func (*DrainMoverResponse) ProtoMessage() {}
 
 func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[62]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4164,7 +5055,7 @@ func (x *DrainMoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMoverResponse.ProtoReflect.Descriptor instead.
 func (*DrainMoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{62}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{72}
 }
 
 type Member struct {
@@ -4175,14 +5066,16 @@ type Member struct {
 	// True while the member catches up. It neither votes nor answers.
 	Learner bool `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
 	// False until the member's process has joined.
-	Started       bool `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`
+	Started bool `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`
+	// Its controller has stopped writing to the authority.
+	Down          bool `protobuf:"varint,6,opt,name=down,proto3" json:"down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4194,7 +5087,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[63]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +5100,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{63}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Member) GetName() string {
@@ -4245,6 +5138,13 @@ func (x *Member) GetStarted() bool {
 	return false
 }
 
+func (x *Member) GetDown() bool {
+	if x != nil {
+		return x.Down
+	}
+	return false
+}
+
 type ListMembersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4253,7 +5153,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +5165,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[64]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +5178,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{64}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{74}
 }
 
 type ListMembersResponse struct {
@@ -4290,7 +5190,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4302,7 +5202,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[65]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4315,7 +5215,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{65}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -4335,7 +5235,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4347,7 +5247,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[66]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4360,7 +5260,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{66}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -4387,7 +5287,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4399,7 +5299,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[67]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4412,7 +5312,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{67}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *AddMemberResponse) GetPeers() string {
@@ -4431,7 +5331,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4443,7 +5343,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[68]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4456,7 +5356,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{68}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4474,7 +5374,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4486,7 +5386,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[69]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4499,7 +5399,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{69}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{79}
 }
 
 type BackupRequest struct {
@@ -4510,7 +5410,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +5422,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[70]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +5435,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{70}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{80}
 }
 
 type BackupResponse struct {
@@ -4548,7 +5448,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +5460,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[71]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +5473,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{71}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -4596,7 +5496,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4608,7 +5508,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[72]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +5521,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{72}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RestoreRequest) GetBackup() []byte {
@@ -4658,7 +5558,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4670,7 +5570,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[73]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4683,7 +5583,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{73}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RestoreResponse) GetCellCount() int64 {
@@ -4730,7 +5630,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4742,7 +5642,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[74]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4755,7 +5655,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{74}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *AuditEvent) GetTime() *timestamppb.Timestamp {
@@ -4803,7 +5703,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[75]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4815,7 +5715,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[75]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4828,7 +5728,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{75}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListAuditEventsRequest) GetLimit() int32 {
@@ -4848,7 +5748,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_cellshift_v1_operator_proto_msgTypes[76]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4860,7 +5760,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_operator_proto_msgTypes[76]
+	mi := &file_cellshift_v1_operator_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4873,7 +5773,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{76}
+	return file_cellshift_v1_operator_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -4890,7 +5790,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x1bcellshift/v1/operator.proto\x12\fcellshift.v1\x1a\x18cellshift/v1/route.proto\x1a\x17cellshift/v1/work.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
 	"\x10GetAccessRequest\"0\n" +
 	"\x11GetAccessResponse\x12\x1b\n" +
-	"\tread_only\x18\x01 \x01(\bR\breadOnly\"\xa4\x02\n" +
+	"\tread_only\x18\x01 \x01(\bR\breadOnly\"\xf0\x03\n" +
 	"\vMoveOptions\x123\n" +
 	"\acutover\x18\x01 \x01(\x0e2\x19.cellshift.v1.CutoverModeR\acutover\x12@\n" +
 	"\fon_collision\x18\x02 \x01(\x0e2\x1d.cellshift.v1.CollisionPolicyR\vonCollision\x12,\n" +
@@ -4898,7 +5798,20 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"no_reverse\x18\x04 \x01(\bR\tnoReverse\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\x05R\bpriority\x125\n" +
-	"\x17cancel_writers_after_ms\x182 \x01(\x03R\x14cancelWritersAfterMs\"h\n" +
+	"\x17cancel_writers_after_ms\x182 \x01(\x03R\x14cancelWritersAfterMs\x12+\n" +
+	"\x12max_total_pause_ms\x183 \x01(\x03R\x0fmaxTotalPauseMs\x12/\n" +
+	"\x14max_back_pressure_ms\x184 \x01(\x03R\x11maxBackPressureMs\x12(\n" +
+	"\x10no_back_pressure\x185 \x01(\bR\x0enoBackPressure\x12B\n" +
+	"\x0ecutover_window\x186 \x01(\v2\x1b.cellshift.v1.CutoverWindowR\rcutoverWindow\"\x81\x01\n" +
+	"\rCutoverWindow\x129\n" +
+	"\n" +
+	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
+	"\bend_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"\x9e\x01\n" +
+	"\x11CutoverHookStatus\x124\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1e.cellshift.v1.CutoverHookStateR\x05state\x129\n" +
+	"\n" +
+	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"h\n" +
 	"\vPhaseChange\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xea\x01\n" +
@@ -4923,7 +5836,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x0eDeadlineStatus\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.cellshift.v1.DeadlineStateR\x05state\x12L\n" +
 	"\x14expected_finish_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x12expectedFinishTime\x12\x16\n" +
-	"\x06remedy\x18\x03 \x01(\tR\x06remedy\"\xe7\a\n" +
+	"\x06remedy\x18\x03 \x01(\tR\x06remedy\"\xac\t\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
@@ -4937,7 +5850,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"waitingFor\x12\x14\n" +
 	"\x05error\x18\n" +
 	" \x01(\tR\x05error\x12\x19\n" +
-	"\bpause_ms\x18\v \x01(\x01R\apauseMs\x128\n" +
+	"\bpause_ms\x18\v \x01(\x01R\apauseMs\x12$\n" +
+	"\x0etotal_pause_ms\x18= \x01(\x01R\ftotalPauseMs\x128\n" +
 	"\battempts\x18\f \x03(\v2\x1c.cellshift.v1.CutoverAttemptR\battempts\x12>\n" +
 	"\rphase_changes\x18\r \x03(\v2\x19.cellshift.v1.PhaseChangeR\fphaseChanges\x12;\n" +
 	"\vcreate_time\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -4949,15 +5863,19 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\areverse\x18\x12 \x01(\v2\x1b.cellshift.v1.ReverseStatusR\areverse\x12%\n" +
 	"\x0eretained_cells\x18\x13 \x03(\tR\rretainedCells\x12\x1b\n" +
 	"\tis_revert\x18\x14 \x01(\bR\bisRevert\x12+\n" +
-	"\x11cutover_requested\x18\x15 \x01(\bR\x10cutoverRequested\x128\n" +
+	"\x11cutover_requested\x18\x15 \x01(\bR\x10cutoverRequested\x12Y\n" +
+	"\x1bcutover_request_expire_time\x18< \x01(\v2\x1a.google.protobuf.TimestampR\x18cutoverRequestExpireTime\x128\n" +
 	"\vcopy_audits\x18\x16 \x03(\v2\x17.cellshift.v1.CopyAuditR\n" +
 	"copyAudits\x12\x14\n" +
 	"\x05owner\x18\x17 \x01(\tR\x05owner\x128\n" +
 	"\bdeadline\x18\x1e \x01(\v2\x1c.cellshift.v1.DeadlineStatusR\bdeadline\x12\x1a\n" +
-	"\bwarnings\x182 \x03(\tR\bwarnings\">\n" +
+	"\bwarnings\x182 \x03(\tR\bwarnings\x12B\n" +
+	"\fcutover_hook\x18> \x01(\v2\x1f.cellshift.v1.CutoverHookStatusR\vcutoverHook\"\x9f\x01\n" +
 	"\vMoveRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
-	"\amove_id\x18\x02 \x01(\tR\x06moveId\"6\n" +
+	"\amove_id\x18\x02 \x01(\tR\x06moveId\x12B\n" +
+	"\x0fcutover_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0ecutoverTimeout\x12\x1b\n" +
+	"\tskip_hook\x18\x04 \x01(\bR\bskipHook\"6\n" +
 	"\fMoveResponse\x12&\n" +
 	"\x04move\x18\x01 \x01(\v2\x12.cellshift.v1.MoveR\x04move\"J\n" +
 	"\x13ApplyTenancyRequest\x12\x12\n" +
@@ -4994,7 +5912,15 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\ais_home\x18\x01 \x01(\bR\x06isHome\x12&\n" +
 	"\x0flog_entry_count\x18\x02 \x01(\x03R\rlogEntryCount\x12\x1f\n" +
 	"\vlag_seconds\x18\x03 \x01(\x01R\n" +
-	"lagSeconds\"\xdf\x01\n" +
+	"lagSeconds\"#\n" +
+	"\x0fPlanCellRequest\x12\x10\n" +
+	"\x03dsn\x18\x01 \x01(\tR\x03dsn\"X\n" +
+	"\x14ProvisionCellRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03dsn\x18\x02 \x01(\tR\x03dsn\x12\x1a\n" +
+	"\btemplate\x18\x03 \x01(\tR\btemplate\"E\n" +
+	"\x10ProblemsResponse\x121\n" +
+	"\bproblems\x18\x01 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\"\xdf\x01\n" +
 	"\x0eAddCellRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03dsn\x18\x02 \x01(\tR\x03dsn\x12?\n" +
@@ -5015,9 +5941,10 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\tR\bsequence\x12\x1d\n" +
 	"\n" +
 	"from_value\x18\x03 \x01(\x03R\tfromValue\x12\x19\n" +
-	"\bto_value\x18\x04 \x01(\x03R\atoValue\"M\n" +
+	"\bto_value\x18\x04 \x01(\x03R\atoValue\"\x80\x01\n" +
 	"\x19PlanSequenceJumpsResponse\x120\n" +
-	"\x05jumps\x18\x01 \x03(\v2\x1a.cellshift.v1.SequenceJumpR\x05jumps\"\x12\n" +
+	"\x05jumps\x18\x01 \x03(\v2\x1a.cellshift.v1.SequenceJumpR\x05jumps\x121\n" +
+	"\bproblems\x18\x02 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\"\x12\n" +
 	"\x10ListCellsRequest\"=\n" +
 	"\x11ListCellsResponse\x12(\n" +
 	"\x05cells\x18\x01 \x03(\v2\x12.cellshift.v1.CellR\x05cells\"b\n" +
@@ -5043,7 +5970,12 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x06cancel\x18\x05 \x01(\bR\x06cancel\"n\n" +
 	"\x11DrainCellResponse\x120\n" +
 	"\x05moves\x18\x01 \x03(\v2\x1a.cellshift.v1.ProposedMoveR\x05moves\x12'\n" +
-	"\x0fskipped_tenants\x18\x02 \x03(\tR\x0eskippedTenants\"\xac\x01\n" +
+	"\x0fskipped_tenants\x18\x02 \x03(\tR\x0eskippedTenants\"?\n" +
+	"\x10PurgeCellRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"L\n" +
+	"\x11PurgeCellResponse\x127\n" +
+	"\aresults\x18\x01 \x03(\v2\x1d.cellshift.v1.StartMoveResultR\aresults\"\xac\x01\n" +
 	"\x10RebalanceRequest\x120\n" +
 	"\x06metric\x18\x01 \x01(\x0e2\x18.cellshift.v1.LoadMetricR\x06metric\x12\x1b\n" +
 	"\tmax_moves\x18\x02 \x01(\x05R\bmaxMoves\x12\x14\n" +
@@ -5068,7 +6000,7 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"T\n" +
 	"\x14EndMigrationResponse\x12 \n" +
 	"\vdifferences\x18\x01 \x03(\tR\vdifferences\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\xfe\x01\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\xb2\x02\n" +
 	"\x06Tenant\x12)\n" +
 	"\x05route\x18\x01 \x01(\v2\x13.cellshift.v1.RouteR\x05route\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x1d\n" +
@@ -5077,22 +6009,26 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\x04 \x01(\x01R\x0fwritesPerSecond\x12)\n" +
 	"\x05phase\x18\x05 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12'\n" +
 	"\x0fduplicate_cells\x18\x06 \x03(\tR\x0eduplicateCells\x12\x16\n" +
-	"\x06paused\x18\a \x01(\bR\x06paused\"n\n" +
+	"\x06paused\x18\a \x01(\bR\x06paused\x122\n" +
+	"\x15size_resolution_bytes\x18\b \x01(\x03R\x13sizeResolutionBytes\"n\n" +
 	"\x12ListTenantsRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12.\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x18.cellshift.v1.LoadMetricR\x05order\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x05R\x05limit\"a\n" +
 	"\x13ListTenantsResponse\x12.\n" +
 	"\atenants\x18\x01 \x03(\v2\x14.cellshift.v1.TenantR\atenants\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\x83\x01\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\xb4\x01\n" +
 	"\x0fPlanMoveRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12@\n" +
-	"\fon_collision\x18\x03 \x01(\x0e2\x1d.cellshift.v1.CollisionPolicyR\vonCollision\"j\n" +
+	"\fon_collision\x18\x03 \x01(\x0e2\x1d.cellshift.v1.CollisionPolicyR\vonCollision\x12/\n" +
+	"\x14max_bytes_per_second\x18\x04 \x01(\x03R\x11maxBytesPerSecond\"\xc4\x01\n" +
 	"\x10PlanMoveResponse\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12&\n" +
-	"\x04plan\x18\x03 \x01(\v2\x12.cellshift.v1.PlanR\x04plan\"\x8f\x01\n" +
+	"\x04plan\x18\x03 \x01(\v2\x12.cellshift.v1.PlanR\x04plan\x12*\n" +
+	"\x11expected_pause_ms\x18\x04 \x01(\x01R\x0fexpectedPauseMs\x12,\n" +
+	"\x12pause_sample_count\x18\x05 \x01(\x05R\x10pauseSampleCount\"\x8f\x01\n" +
 	"\x10StartMoveRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x123\n" +
@@ -5113,19 +6049,21 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\x05R\x05limit\x12\x16\n" +
 	"\x06search\x18\x04 \x01(\tR\x06search\"=\n" +
 	"\x11ListMovesResponse\x12(\n" +
-	"\x05moves\x18\x01 \x03(\v2\x12.cellshift.v1.MoveR\x05moves\"\xd0\x01\n" +
+	"\x05moves\x18\x01 \x03(\v2\x12.cellshift.v1.MoveR\x05moves\"\xbe\x02\n" +
 	"\x0eProgressSample\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x01R\x05lagMs\x12,\n" +
 	"\x12retained_wal_bytes\x18\x03 \x01(\x03R\x10retainedWalBytes\x12\x1f\n" +
 	"\vrows_copied\x18\x04 \x01(\x03R\n" +
 	"rowsCopied\x12(\n" +
-	"\x10bytes_per_second\x18\x05 \x01(\x01R\x0ebytesPerSecond\"P\n" +
+	"\x10bytes_per_second\x18\x05 \x01(\x01R\x0ebytesPerSecond\x125\n" +
+	"\x17source_neighbour_p99_ms\x18\x06 \x01(\x01R\x14sourceNeighbourP99Ms\x125\n" +
+	"\x17target_neighbour_p99_ms\x18\a \x01(\x01R\x14targetNeighbourP99Ms\"P\n" +
 	"\x16GetMoveHistoryResponse\x126\n" +
 	"\asamples\x18\x01 \x03(\v2\x1c.cellshift.v1.ProgressSampleR\asamples\"S\n" +
 	"\x1bRestorePreservedRowsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1c\n" +
-	"\tconfirmed\x18\x02 \x03(\tR\tconfirmed\"\xbe\x03\n" +
+	"\tconfirmed\x18\x02 \x03(\tR\tconfirmed\"\xde\x05\n" +
 	"\x14SetMoveLimitsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12$\n" +
 	"\vmax_streams\x18\x02 \x01(\x05H\x00R\n" +
@@ -5134,12 +6072,19 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\vunthrottled\x18\x04 \x01(\bH\x02R\vunthrottled\x88\x01\x01\x12-\n" +
 	"\x10wal_budget_bytes\x18\x05 \x01(\x03H\x03R\x0ewalBudgetBytes\x88\x01\x01\x126\n" +
 	"\bdeadline\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12:\n" +
-	"\x17cancel_writers_after_ms\x182 \x01(\x03H\x04R\x14cancelWritersAfterMs\x88\x01\x01B\x0e\n" +
+	"\x17cancel_writers_after_ms\x182 \x01(\x03H\x04R\x14cancelWritersAfterMs\x88\x01\x01\x120\n" +
+	"\x12max_total_pause_ms\x183 \x01(\x03H\x05R\x0fmaxTotalPauseMs\x88\x01\x01\x124\n" +
+	"\x14max_back_pressure_ms\x184 \x01(\x03H\x06R\x11maxBackPressureMs\x88\x01\x01\x12-\n" +
+	"\x10no_back_pressure\x185 \x01(\bH\aR\x0enoBackPressure\x88\x01\x01\x12B\n" +
+	"\x0ecutover_window\x186 \x01(\v2\x1b.cellshift.v1.CutoverWindowR\rcutoverWindowB\x0e\n" +
 	"\f_max_streamsB\x17\n" +
 	"\x15_max_bytes_per_secondB\x0e\n" +
 	"\f_unthrottledB\x13\n" +
 	"\x11_wal_budget_bytesB\x1a\n" +
-	"\x18_cancel_writers_after_ms\"\xc4\x03\n" +
+	"\x18_cancel_writers_after_msB\x15\n" +
+	"\x13_max_total_pause_msB\x17\n" +
+	"\x15_max_back_pressure_msB\x13\n" +
+	"\x11_no_back_pressure\"\xbb\x04\n" +
 	"\bSettings\x12\x1b\n" +
 	"\tmax_moves\x18\x01 \x01(\x05R\bmaxMoves\x12/\n" +
 	"\x14max_moves_per_source\x18\x02 \x01(\x05R\x11maxMovesPerSource\x12/\n" +
@@ -5153,10 +6098,12 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\tmax_pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x12\x1d\n" +
 	"\n" +
 	"auto_purge\x18\n" +
-	" \x01(\bR\tautoPurge\"\x14\n" +
+	" \x01(\bR\tautoPurge\x12(\n" +
+	"\x10cutover_hook_url\x18\v \x01(\tR\x0ecutoverHookUrl\x12K\n" +
+	"\x14cutover_hook_timeout\x18\f \x01(\v2\x19.google.protobuf.DurationR\x12cutoverHookTimeout\"\x14\n" +
 	"\x12GetSettingsRequest\"*\n" +
 	"\x0eCutoverWindows\x12\x18\n" +
-	"\awindows\x18\x01 \x03(\tR\awindows\"\x9b\x05\n" +
+	"\awindows\x18\x01 \x03(\tR\awindows\"\xac\x06\n" +
 	"\x15UpdateSettingsRequest\x12 \n" +
 	"\tmax_moves\x18\x01 \x01(\x05H\x00R\bmaxMoves\x88\x01\x01\x124\n" +
 	"\x14max_moves_per_source\x18\x02 \x01(\x05H\x01R\x11maxMovesPerSource\x88\x01\x01\x124\n" +
@@ -5170,7 +6117,9 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\tmax_pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x12\"\n" +
 	"\n" +
 	"auto_purge\x18\n" +
-	" \x01(\bH\x06R\tautoPurge\x88\x01\x01B\f\n" +
+	" \x01(\bH\x06R\tautoPurge\x88\x01\x01\x12-\n" +
+	"\x10cutover_hook_url\x18\v \x01(\tH\aR\x0ecutoverHookUrl\x88\x01\x01\x12K\n" +
+	"\x14cutover_hook_timeout\x18\f \x01(\v2\x19.google.protobuf.DurationR\x12cutoverHookTimeoutB\f\n" +
 	"\n" +
 	"_max_movesB\x17\n" +
 	"\x15_max_moves_per_sourceB\x17\n" +
@@ -5178,9 +6127,19 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x11_wal_budget_bytesB\x0e\n" +
 	"\f_webhook_urlB\x13\n" +
 	"\x11_max_reverse_jobsB\r\n" +
-	"\v_auto_purge\"F\n" +
+	"\v_auto_purgeB\x13\n" +
+	"\x11_cutover_hook_url\"F\n" +
 	"\x10SettingsResponse\x122\n" +
-	"\bsettings\x18\x01 \x01(\v2\x16.cellshift.v1.SettingsR\bsettings\"j\n" +
+	"\bsettings\x18\x01 \x01(\v2\x16.cellshift.v1.SettingsR\bsettings\"\xe0\x01\n" +
+	"\aProcess\x12-\n" +
+	"\x04role\x18\x01 \x01(\x0e2\x19.cellshift.v1.ProcessRoleR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1a.cellshift.v1.ProcessStateR\x05state\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\x12F\n" +
+	"\x11last_contact_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x0flastContactTime\"\x16\n" +
+	"\x14ListProcessesRequest\"L\n" +
+	"\x15ListProcessesResponse\x123\n" +
+	"\tprocesses\x18\x01 \x03(\v2\x15.cellshift.v1.ProcessR\tprocesses\"j\n" +
 	"\x05Mover\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05alive\x18\x02 \x01(\bR\x05alive\x12\x1a\n" +
@@ -5192,13 +6151,14 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x11DrainMoverRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x14\n" +
-	"\x12DrainMoverResponse\"\x83\x01\n" +
+	"\x12DrainMoverResponse\"\x97\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\bR\x06leader\x12\x18\n" +
 	"\alearner\x18\x04 \x01(\bR\alearner\x12\x18\n" +
-	"\astarted\x18\x05 \x01(\bR\astarted\"\x14\n" +
+	"\astarted\x18\x05 \x01(\bR\astarted\x12\x12\n" +
+	"\x04down\x18\x06 \x01(\bR\x04down\"\x14\n" +
 	"\x12ListMembersRequest\"E\n" +
 	"\x13ListMembersResponse\x12.\n" +
 	"\amembers\x18\x01 \x03(\v2\x14.cellshift.v1.MemberR\amembers\"A\n" +
@@ -5237,7 +6197,13 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\vCutoverMode\x12\x1c\n" +
 	"\x18CUTOVER_MODE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CUTOVER_MODE_AUTO\x10\x01\x12\x17\n" +
-	"\x13CUTOVER_MODE_MANUAL\x10\x02*\xa6\x01\n" +
+	"\x13CUTOVER_MODE_MANUAL\x10\x02*\xb9\x01\n" +
+	"\x10CutoverHookState\x12\"\n" +
+	"\x1eCUTOVER_HOOK_STATE_UNSPECIFIED\x10\x00\x12\x1e\n" +
+	"\x1aCUTOVER_HOOK_STATE_WAITING\x10\x01\x12\x1f\n" +
+	"\x1bCUTOVER_HOOK_STATE_APPROVED\x10\x02\x12 \n" +
+	"\x1cCUTOVER_HOOK_STATE_TIMED_OUT\x10\x03\x12\x1e\n" +
+	"\x1aCUTOVER_HOOK_STATE_SKIPPED\x10\x04*\xa6\x01\n" +
 	"\rDeadlineState\x12\x1e\n" +
 	"\x1aDEADLINE_STATE_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aDEADLINE_STATE_ON_SCHEDULE\x10\x01\x12\"\n" +
@@ -5248,18 +6214,31 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"LoadMetric\x12\x1b\n" +
 	"\x17LOAD_METRIC_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LOAD_METRIC_SIZE\x10\x01\x12\x16\n" +
-	"\x12LOAD_METRIC_WRITES\x10\x022\xa5\x1b\n" +
+	"\x12LOAD_METRIC_WRITES\x10\x02*y\n" +
+	"\vProcessRole\x12\x1c\n" +
+	"\x18PROCESS_ROLE_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17PROCESS_ROLE_CONTROLLER\x10\x01\x12\x16\n" +
+	"\x12PROCESS_ROLE_MOVER\x10\x02\x12\x17\n" +
+	"\x13PROCESS_ROLE_ROUTER\x10\x03*v\n" +
+	"\fProcessState\x12\x1d\n" +
+	"\x19PROCESS_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10PROCESS_STATE_UP\x10\x01\x12\x16\n" +
+	"\x12PROCESS_STATE_DOWN\x10\x02\x12\x19\n" +
+	"\x15PROCESS_STATE_STOPPED\x10\x032\xfd\x1e\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetAccess\x12\x1e.cellshift.v1.GetAccessRequest\x1a\x1f.cellshift.v1.GetAccessResponse\x12U\n" +
 	"\fApplyTenancy\x12!.cellshift.v1.ApplyTenancyRequest\x1a\".cellshift.v1.ApplyTenancyResponse\x12O\n" +
 	"\n" +
-	"GetTenancy\x12\x1f.cellshift.v1.GetTenancyRequest\x1a .cellshift.v1.GetTenancyResponse\x12F\n" +
+	"GetTenancy\x12\x1f.cellshift.v1.GetTenancyRequest\x1a .cellshift.v1.GetTenancyResponse\x12I\n" +
+	"\bPlanCell\x12\x1d.cellshift.v1.PlanCellRequest\x1a\x1e.cellshift.v1.ProblemsResponse\x12S\n" +
+	"\rProvisionCell\x12\".cellshift.v1.ProvisionCellRequest\x1a\x1e.cellshift.v1.ProblemsResponse\x12F\n" +
 	"\aAddCell\x12\x1c.cellshift.v1.AddCellRequest\x1a\x1d.cellshift.v1.AddCellResponse\x12d\n" +
 	"\x11PlanSequenceJumps\x12&.cellshift.v1.PlanSequenceJumpsRequest\x1a'.cellshift.v1.PlanSequenceJumpsResponse\x12L\n" +
 	"\tListCells\x12\x1e.cellshift.v1.ListCellsRequest\x1a\x1f.cellshift.v1.ListCellsResponse\x12O\n" +
 	"\n" +
 	"RemoveCell\x12\x1f.cellshift.v1.RemoveCellRequest\x1a .cellshift.v1.RemoveCellResponse\x12L\n" +
 	"\tDrainCell\x12\x1e.cellshift.v1.DrainCellRequest\x1a\x1f.cellshift.v1.DrainCellResponse\x12L\n" +
+	"\tPurgeCell\x12\x1e.cellshift.v1.PurgeCellRequest\x1a\x1f.cellshift.v1.PurgeCellResponse\x12L\n" +
 	"\tRebalance\x12\x1e.cellshift.v1.RebalanceRequest\x1a\x1f.cellshift.v1.RebalanceResponse\x12U\n" +
 	"\fCreateTenant\x12!.cellshift.v1.CreateTenantRequest\x1a\".cellshift.v1.CreateTenantResponse\x12U\n" +
 	"\fDeleteTenant\x12!.cellshift.v1.DeleteTenantRequest\x1a\".cellshift.v1.DeleteTenantResponse\x12R\n" +
@@ -5271,7 +6250,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"StartMoves\x12\x1f.cellshift.v1.StartMovesRequest\x1a .cellshift.v1.StartMovesResponse\x12N\n" +
 	"\tPlanBatch\x12\x1f.cellshift.v1.StartMovesRequest\x1a .cellshift.v1.StartMovesResponse\x12@\n" +
-	"\aGetMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12L\n" +
+	"\aGetMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12F\n" +
+	"\rGetMoveReport\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12L\n" +
 	"\tListMoves\x12\x1e.cellshift.v1.ListMovesRequest\x1a\x1f.cellshift.v1.ListMovesResponse\x12D\n" +
 	"\tWatchMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse0\x01\x12Q\n" +
 	"\x0eGetMoveHistory\x12\x19.cellshift.v1.MoveRequest\x1a$.cellshift.v1.GetMoveHistoryResponse\x12B\n" +
@@ -5281,7 +6261,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"VerifyMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12B\n" +
 	"\tAbortMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12D\n" +
-	"\vCutoverMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12C\n" +
+	"\vCutoverMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12F\n" +
+	"\rCancelCutover\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12C\n" +
 	"\n" +
 	"RevertMove\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12G\n" +
 	"\x0ePromoteOldCopy\x12\x19.cellshift.v1.MoveRequest\x1a\x1a.cellshift.v1.MoveResponse\x12B\n" +
@@ -5291,7 +6272,8 @@ const file_cellshift_v1_operator_proto_rawDesc = "" +
 	"\x14RestorePreservedRows\x12).cellshift.v1.RestorePreservedRowsRequest\x1a\x1a.cellshift.v1.MoveResponse\x12O\n" +
 	"\rSetMoveLimits\x12\".cellshift.v1.SetMoveLimitsRequest\x1a\x1a.cellshift.v1.MoveResponse\x12O\n" +
 	"\vGetSettings\x12 .cellshift.v1.GetSettingsRequest\x1a\x1e.cellshift.v1.SettingsResponse\x12U\n" +
-	"\x0eUpdateSettings\x12#.cellshift.v1.UpdateSettingsRequest\x1a\x1e.cellshift.v1.SettingsResponse\x12O\n" +
+	"\x0eUpdateSettings\x12#.cellshift.v1.UpdateSettingsRequest\x1a\x1e.cellshift.v1.SettingsResponse\x12X\n" +
+	"\rListProcesses\x12\".cellshift.v1.ListProcessesRequest\x1a#.cellshift.v1.ListProcessesResponse\x12O\n" +
 	"\n" +
 	"ListMovers\x12\x1f.cellshift.v1.ListMoversRequest\x1a .cellshift.v1.ListMoversResponse\x12O\n" +
 	"\n" +
@@ -5315,261 +6297,304 @@ func file_cellshift_v1_operator_proto_rawDescGZIP() []byte {
 	return file_cellshift_v1_operator_proto_rawDescData
 }
 
-var file_cellshift_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_cellshift_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_cellshift_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_cellshift_v1_operator_proto_goTypes = []any{
 	(CutoverMode)(0),                    // 0: cellshift.v1.CutoverMode
-	(DeadlineState)(0),                  // 1: cellshift.v1.DeadlineState
-	(LoadMetric)(0),                     // 2: cellshift.v1.LoadMetric
-	(*GetAccessRequest)(nil),            // 3: cellshift.v1.GetAccessRequest
-	(*GetAccessResponse)(nil),           // 4: cellshift.v1.GetAccessResponse
-	(*MoveOptions)(nil),                 // 5: cellshift.v1.MoveOptions
-	(*PhaseChange)(nil),                 // 6: cellshift.v1.PhaseChange
-	(*CutoverAttempt)(nil),              // 7: cellshift.v1.CutoverAttempt
-	(*ReverseStatus)(nil),               // 8: cellshift.v1.ReverseStatus
-	(*DeadlineStatus)(nil),              // 9: cellshift.v1.DeadlineStatus
-	(*Move)(nil),                        // 10: cellshift.v1.Move
-	(*MoveRequest)(nil),                 // 11: cellshift.v1.MoveRequest
-	(*MoveResponse)(nil),                // 12: cellshift.v1.MoveResponse
-	(*ApplyTenancyRequest)(nil),         // 13: cellshift.v1.ApplyTenancyRequest
-	(*ApplyTenancyResponse)(nil),        // 14: cellshift.v1.ApplyTenancyResponse
-	(*GetTenancyRequest)(nil),           // 15: cellshift.v1.GetTenancyRequest
-	(*GetTenancyResponse)(nil),          // 16: cellshift.v1.GetTenancyResponse
-	(*Cell)(nil),                        // 17: cellshift.v1.Cell
-	(*GlobalTablesStatus)(nil),          // 18: cellshift.v1.GlobalTablesStatus
-	(*AddCellRequest)(nil),              // 19: cellshift.v1.AddCellRequest
-	(*AddCellResponse)(nil),             // 20: cellshift.v1.AddCellResponse
-	(*PlanSequenceJumpsRequest)(nil),    // 21: cellshift.v1.PlanSequenceJumpsRequest
-	(*SequenceJump)(nil),                // 22: cellshift.v1.SequenceJump
-	(*PlanSequenceJumpsResponse)(nil),   // 23: cellshift.v1.PlanSequenceJumpsResponse
-	(*ListCellsRequest)(nil),            // 24: cellshift.v1.ListCellsRequest
-	(*ListCellsResponse)(nil),           // 25: cellshift.v1.ListCellsResponse
-	(*RemoveCellRequest)(nil),           // 26: cellshift.v1.RemoveCellRequest
-	(*RemoveCellResponse)(nil),          // 27: cellshift.v1.RemoveCellResponse
-	(*ProposedMove)(nil),                // 28: cellshift.v1.ProposedMove
-	(*DrainCellRequest)(nil),            // 29: cellshift.v1.DrainCellRequest
-	(*DrainCellResponse)(nil),           // 30: cellshift.v1.DrainCellResponse
-	(*RebalanceRequest)(nil),            // 31: cellshift.v1.RebalanceRequest
-	(*RebalanceResponse)(nil),           // 32: cellshift.v1.RebalanceResponse
-	(*CreateTenantRequest)(nil),         // 33: cellshift.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil),        // 34: cellshift.v1.CreateTenantResponse
-	(*DeleteTenantRequest)(nil),         // 35: cellshift.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),        // 36: cellshift.v1.DeleteTenantResponse
-	(*BeginMigrationRequest)(nil),       // 37: cellshift.v1.BeginMigrationRequest
-	(*BeginMigrationResponse)(nil),      // 38: cellshift.v1.BeginMigrationResponse
-	(*EndMigrationRequest)(nil),         // 39: cellshift.v1.EndMigrationRequest
-	(*EndMigrationResponse)(nil),        // 40: cellshift.v1.EndMigrationResponse
-	(*Tenant)(nil),                      // 41: cellshift.v1.Tenant
-	(*ListTenantsRequest)(nil),          // 42: cellshift.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),         // 43: cellshift.v1.ListTenantsResponse
-	(*PlanMoveRequest)(nil),             // 44: cellshift.v1.PlanMoveRequest
-	(*PlanMoveResponse)(nil),            // 45: cellshift.v1.PlanMoveResponse
-	(*StartMoveRequest)(nil),            // 46: cellshift.v1.StartMoveRequest
-	(*StartMovesRequest)(nil),           // 47: cellshift.v1.StartMovesRequest
-	(*StartMoveResult)(nil),             // 48: cellshift.v1.StartMoveResult
-	(*StartMovesResponse)(nil),          // 49: cellshift.v1.StartMovesResponse
-	(*ListMovesRequest)(nil),            // 50: cellshift.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),           // 51: cellshift.v1.ListMovesResponse
-	(*ProgressSample)(nil),              // 52: cellshift.v1.ProgressSample
-	(*GetMoveHistoryResponse)(nil),      // 53: cellshift.v1.GetMoveHistoryResponse
-	(*RestorePreservedRowsRequest)(nil), // 54: cellshift.v1.RestorePreservedRowsRequest
-	(*SetMoveLimitsRequest)(nil),        // 55: cellshift.v1.SetMoveLimitsRequest
-	(*Settings)(nil),                    // 56: cellshift.v1.Settings
-	(*GetSettingsRequest)(nil),          // 57: cellshift.v1.GetSettingsRequest
-	(*CutoverWindows)(nil),              // 58: cellshift.v1.CutoverWindows
-	(*UpdateSettingsRequest)(nil),       // 59: cellshift.v1.UpdateSettingsRequest
-	(*SettingsResponse)(nil),            // 60: cellshift.v1.SettingsResponse
-	(*Mover)(nil),                       // 61: cellshift.v1.Mover
-	(*ListMoversRequest)(nil),           // 62: cellshift.v1.ListMoversRequest
-	(*ListMoversResponse)(nil),          // 63: cellshift.v1.ListMoversResponse
-	(*DrainMoverRequest)(nil),           // 64: cellshift.v1.DrainMoverRequest
-	(*DrainMoverResponse)(nil),          // 65: cellshift.v1.DrainMoverResponse
-	(*Member)(nil),                      // 66: cellshift.v1.Member
-	(*ListMembersRequest)(nil),          // 67: cellshift.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),         // 68: cellshift.v1.ListMembersResponse
-	(*AddMemberRequest)(nil),            // 69: cellshift.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),           // 70: cellshift.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),         // 71: cellshift.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),        // 72: cellshift.v1.RemoveMemberResponse
-	(*BackupRequest)(nil),               // 73: cellshift.v1.BackupRequest
-	(*BackupResponse)(nil),              // 74: cellshift.v1.BackupResponse
-	(*RestoreRequest)(nil),              // 75: cellshift.v1.RestoreRequest
-	(*RestoreResponse)(nil),             // 76: cellshift.v1.RestoreResponse
-	(*AuditEvent)(nil),                  // 77: cellshift.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),      // 78: cellshift.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil),     // 79: cellshift.v1.ListAuditEventsResponse
-	(CollisionPolicy)(0),                // 80: cellshift.v1.CollisionPolicy
-	(*Limits)(nil),                      // 81: cellshift.v1.Limits
-	(Phase)(0),                          // 82: cellshift.v1.Phase
-	(*timestamppb.Timestamp)(nil),       // 83: google.protobuf.Timestamp
-	(*CutoverTimeline)(nil),             // 84: cellshift.v1.CutoverTimeline
-	(*Progress)(nil),                    // 85: cellshift.v1.Progress
-	(*CopyAudit)(nil),                   // 86: cellshift.v1.CopyAudit
-	(*Problem)(nil),                     // 87: cellshift.v1.Problem
-	(*CellAddress)(nil),                 // 88: cellshift.v1.CellAddress
-	(*CellConnections)(nil),             // 89: cellshift.v1.CellConnections
-	(*Route)(nil),                       // 90: cellshift.v1.Route
-	(*Plan)(nil),                        // 91: cellshift.v1.Plan
-	(*durationpb.Duration)(nil),         // 92: google.protobuf.Duration
+	(CutoverHookState)(0),               // 1: cellshift.v1.CutoverHookState
+	(DeadlineState)(0),                  // 2: cellshift.v1.DeadlineState
+	(LoadMetric)(0),                     // 3: cellshift.v1.LoadMetric
+	(ProcessRole)(0),                    // 4: cellshift.v1.ProcessRole
+	(ProcessState)(0),                   // 5: cellshift.v1.ProcessState
+	(*GetAccessRequest)(nil),            // 6: cellshift.v1.GetAccessRequest
+	(*GetAccessResponse)(nil),           // 7: cellshift.v1.GetAccessResponse
+	(*MoveOptions)(nil),                 // 8: cellshift.v1.MoveOptions
+	(*CutoverWindow)(nil),               // 9: cellshift.v1.CutoverWindow
+	(*CutoverHookStatus)(nil),           // 10: cellshift.v1.CutoverHookStatus
+	(*PhaseChange)(nil),                 // 11: cellshift.v1.PhaseChange
+	(*CutoverAttempt)(nil),              // 12: cellshift.v1.CutoverAttempt
+	(*ReverseStatus)(nil),               // 13: cellshift.v1.ReverseStatus
+	(*DeadlineStatus)(nil),              // 14: cellshift.v1.DeadlineStatus
+	(*Move)(nil),                        // 15: cellshift.v1.Move
+	(*MoveRequest)(nil),                 // 16: cellshift.v1.MoveRequest
+	(*MoveResponse)(nil),                // 17: cellshift.v1.MoveResponse
+	(*ApplyTenancyRequest)(nil),         // 18: cellshift.v1.ApplyTenancyRequest
+	(*ApplyTenancyResponse)(nil),        // 19: cellshift.v1.ApplyTenancyResponse
+	(*GetTenancyRequest)(nil),           // 20: cellshift.v1.GetTenancyRequest
+	(*GetTenancyResponse)(nil),          // 21: cellshift.v1.GetTenancyResponse
+	(*Cell)(nil),                        // 22: cellshift.v1.Cell
+	(*GlobalTablesStatus)(nil),          // 23: cellshift.v1.GlobalTablesStatus
+	(*PlanCellRequest)(nil),             // 24: cellshift.v1.PlanCellRequest
+	(*ProvisionCellRequest)(nil),        // 25: cellshift.v1.ProvisionCellRequest
+	(*ProblemsResponse)(nil),            // 26: cellshift.v1.ProblemsResponse
+	(*AddCellRequest)(nil),              // 27: cellshift.v1.AddCellRequest
+	(*AddCellResponse)(nil),             // 28: cellshift.v1.AddCellResponse
+	(*PlanSequenceJumpsRequest)(nil),    // 29: cellshift.v1.PlanSequenceJumpsRequest
+	(*SequenceJump)(nil),                // 30: cellshift.v1.SequenceJump
+	(*PlanSequenceJumpsResponse)(nil),   // 31: cellshift.v1.PlanSequenceJumpsResponse
+	(*ListCellsRequest)(nil),            // 32: cellshift.v1.ListCellsRequest
+	(*ListCellsResponse)(nil),           // 33: cellshift.v1.ListCellsResponse
+	(*RemoveCellRequest)(nil),           // 34: cellshift.v1.RemoveCellRequest
+	(*RemoveCellResponse)(nil),          // 35: cellshift.v1.RemoveCellResponse
+	(*ProposedMove)(nil),                // 36: cellshift.v1.ProposedMove
+	(*DrainCellRequest)(nil),            // 37: cellshift.v1.DrainCellRequest
+	(*DrainCellResponse)(nil),           // 38: cellshift.v1.DrainCellResponse
+	(*PurgeCellRequest)(nil),            // 39: cellshift.v1.PurgeCellRequest
+	(*PurgeCellResponse)(nil),           // 40: cellshift.v1.PurgeCellResponse
+	(*RebalanceRequest)(nil),            // 41: cellshift.v1.RebalanceRequest
+	(*RebalanceResponse)(nil),           // 42: cellshift.v1.RebalanceResponse
+	(*CreateTenantRequest)(nil),         // 43: cellshift.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil),        // 44: cellshift.v1.CreateTenantResponse
+	(*DeleteTenantRequest)(nil),         // 45: cellshift.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),        // 46: cellshift.v1.DeleteTenantResponse
+	(*BeginMigrationRequest)(nil),       // 47: cellshift.v1.BeginMigrationRequest
+	(*BeginMigrationResponse)(nil),      // 48: cellshift.v1.BeginMigrationResponse
+	(*EndMigrationRequest)(nil),         // 49: cellshift.v1.EndMigrationRequest
+	(*EndMigrationResponse)(nil),        // 50: cellshift.v1.EndMigrationResponse
+	(*Tenant)(nil),                      // 51: cellshift.v1.Tenant
+	(*ListTenantsRequest)(nil),          // 52: cellshift.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),         // 53: cellshift.v1.ListTenantsResponse
+	(*PlanMoveRequest)(nil),             // 54: cellshift.v1.PlanMoveRequest
+	(*PlanMoveResponse)(nil),            // 55: cellshift.v1.PlanMoveResponse
+	(*StartMoveRequest)(nil),            // 56: cellshift.v1.StartMoveRequest
+	(*StartMovesRequest)(nil),           // 57: cellshift.v1.StartMovesRequest
+	(*StartMoveResult)(nil),             // 58: cellshift.v1.StartMoveResult
+	(*StartMovesResponse)(nil),          // 59: cellshift.v1.StartMovesResponse
+	(*ListMovesRequest)(nil),            // 60: cellshift.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),           // 61: cellshift.v1.ListMovesResponse
+	(*ProgressSample)(nil),              // 62: cellshift.v1.ProgressSample
+	(*GetMoveHistoryResponse)(nil),      // 63: cellshift.v1.GetMoveHistoryResponse
+	(*RestorePreservedRowsRequest)(nil), // 64: cellshift.v1.RestorePreservedRowsRequest
+	(*SetMoveLimitsRequest)(nil),        // 65: cellshift.v1.SetMoveLimitsRequest
+	(*Settings)(nil),                    // 66: cellshift.v1.Settings
+	(*GetSettingsRequest)(nil),          // 67: cellshift.v1.GetSettingsRequest
+	(*CutoverWindows)(nil),              // 68: cellshift.v1.CutoverWindows
+	(*UpdateSettingsRequest)(nil),       // 69: cellshift.v1.UpdateSettingsRequest
+	(*SettingsResponse)(nil),            // 70: cellshift.v1.SettingsResponse
+	(*Process)(nil),                     // 71: cellshift.v1.Process
+	(*ListProcessesRequest)(nil),        // 72: cellshift.v1.ListProcessesRequest
+	(*ListProcessesResponse)(nil),       // 73: cellshift.v1.ListProcessesResponse
+	(*Mover)(nil),                       // 74: cellshift.v1.Mover
+	(*ListMoversRequest)(nil),           // 75: cellshift.v1.ListMoversRequest
+	(*ListMoversResponse)(nil),          // 76: cellshift.v1.ListMoversResponse
+	(*DrainMoverRequest)(nil),           // 77: cellshift.v1.DrainMoverRequest
+	(*DrainMoverResponse)(nil),          // 78: cellshift.v1.DrainMoverResponse
+	(*Member)(nil),                      // 79: cellshift.v1.Member
+	(*ListMembersRequest)(nil),          // 80: cellshift.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),         // 81: cellshift.v1.ListMembersResponse
+	(*AddMemberRequest)(nil),            // 82: cellshift.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),           // 83: cellshift.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),         // 84: cellshift.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),        // 85: cellshift.v1.RemoveMemberResponse
+	(*BackupRequest)(nil),               // 86: cellshift.v1.BackupRequest
+	(*BackupResponse)(nil),              // 87: cellshift.v1.BackupResponse
+	(*RestoreRequest)(nil),              // 88: cellshift.v1.RestoreRequest
+	(*RestoreResponse)(nil),             // 89: cellshift.v1.RestoreResponse
+	(*AuditEvent)(nil),                  // 90: cellshift.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),      // 91: cellshift.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil),     // 92: cellshift.v1.ListAuditEventsResponse
+	(CollisionPolicy)(0),                // 93: cellshift.v1.CollisionPolicy
+	(*Limits)(nil),                      // 94: cellshift.v1.Limits
+	(*timestamppb.Timestamp)(nil),       // 95: google.protobuf.Timestamp
+	(Phase)(0),                          // 96: cellshift.v1.Phase
+	(*CutoverTimeline)(nil),             // 97: cellshift.v1.CutoverTimeline
+	(*Progress)(nil),                    // 98: cellshift.v1.Progress
+	(*CopyAudit)(nil),                   // 99: cellshift.v1.CopyAudit
+	(*durationpb.Duration)(nil),         // 100: google.protobuf.Duration
+	(*Problem)(nil),                     // 101: cellshift.v1.Problem
+	(*CellAddress)(nil),                 // 102: cellshift.v1.CellAddress
+	(*CellConnections)(nil),             // 103: cellshift.v1.CellConnections
+	(*Route)(nil),                       // 104: cellshift.v1.Route
+	(*Plan)(nil),                        // 105: cellshift.v1.Plan
 }
 var file_cellshift_v1_operator_proto_depIdxs = []int32{
 	0,   // 0: cellshift.v1.MoveOptions.cutover:type_name -> cellshift.v1.CutoverMode
-	80,  // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	81,  // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
-	82,  // 3: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
-	83,  // 4: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
-	84,  // 5: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
-	83,  // 6: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
-	82,  // 7: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
-	85,  // 8: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
-	83,  // 9: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
-	1,   // 10: cellshift.v1.DeadlineStatus.state:type_name -> cellshift.v1.DeadlineState
-	83,  // 11: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
-	82,  // 12: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
-	5,   // 13: cellshift.v1.Move.options:type_name -> cellshift.v1.MoveOptions
-	85,  // 14: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
-	7,   // 15: cellshift.v1.Move.attempts:type_name -> cellshift.v1.CutoverAttempt
-	6,   // 16: cellshift.v1.Move.phase_changes:type_name -> cellshift.v1.PhaseChange
-	83,  // 17: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
-	83,  // 18: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
-	8,   // 19: cellshift.v1.Move.reverse:type_name -> cellshift.v1.ReverseStatus
-	86,  // 20: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
-	9,   // 21: cellshift.v1.Move.deadline:type_name -> cellshift.v1.DeadlineStatus
-	10,  // 22: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
-	87,  // 23: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
-	88,  // 24: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	89,  // 25: cellshift.v1.Cell.connections:type_name -> cellshift.v1.CellConnections
-	18,  // 26: cellshift.v1.Cell.global_tables:type_name -> cellshift.v1.GlobalTablesStatus
-	17,  // 27: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
-	87,  // 28: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
-	19,  // 29: cellshift.v1.PlanSequenceJumpsRequest.cell:type_name -> cellshift.v1.AddCellRequest
-	22,  // 30: cellshift.v1.PlanSequenceJumpsResponse.jumps:type_name -> cellshift.v1.SequenceJump
-	17,  // 31: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
-	5,   // 32: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
-	28,  // 33: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
-	2,   // 34: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
-	5,   // 35: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
-	28,  // 36: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
-	90,  // 37: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
-	88,  // 38: cellshift.v1.BeginMigrationResponse.cells:type_name -> cellshift.v1.CellAddress
-	90,  // 39: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
-	82,  // 40: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
-	2,   // 41: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
-	41,  // 42: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
-	80,  // 43: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	91,  // 44: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
-	5,   // 45: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
-	46,  // 46: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
-	10,  // 47: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
-	48,  // 48: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
-	10,  // 49: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
-	83,  // 50: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
-	52,  // 51: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
-	83,  // 52: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
-	92,  // 53: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
-	92,  // 54: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
-	58,  // 55: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
-	92,  // 56: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
-	92,  // 57: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
-	56,  // 58: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
-	61,  // 59: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
-	66,  // 60: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
-	90,  // 61: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
-	83,  // 62: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	77,  // 63: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
-	3,   // 64: cellshift.v1.OperatorService.GetAccess:input_type -> cellshift.v1.GetAccessRequest
-	13,  // 65: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
-	15,  // 66: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
-	19,  // 67: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
-	21,  // 68: cellshift.v1.OperatorService.PlanSequenceJumps:input_type -> cellshift.v1.PlanSequenceJumpsRequest
-	24,  // 69: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
-	26,  // 70: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
-	29,  // 71: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
-	31,  // 72: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
-	33,  // 73: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
-	35,  // 74: cellshift.v1.OperatorService.DeleteTenant:input_type -> cellshift.v1.DeleteTenantRequest
-	42,  // 75: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
-	37,  // 76: cellshift.v1.OperatorService.BeginMigration:input_type -> cellshift.v1.BeginMigrationRequest
-	39,  // 77: cellshift.v1.OperatorService.EndMigration:input_type -> cellshift.v1.EndMigrationRequest
-	44,  // 78: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
-	46,  // 79: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
-	47,  // 80: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
-	47,  // 81: cellshift.v1.OperatorService.PlanBatch:input_type -> cellshift.v1.StartMovesRequest
-	11,  // 82: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
-	50,  // 83: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
-	11,  // 84: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 85: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
-	11,  // 86: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 87: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 88: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 89: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 90: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 91: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 92: cellshift.v1.OperatorService.PromoteOldCopy:input_type -> cellshift.v1.MoveRequest
-	11,  // 93: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
-	11,  // 94: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
-	11,  // 95: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
-	54,  // 96: cellshift.v1.OperatorService.RestorePreservedRows:input_type -> cellshift.v1.RestorePreservedRowsRequest
-	55,  // 97: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
-	57,  // 98: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
-	59,  // 99: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
-	62,  // 100: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
-	64,  // 101: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
-	67,  // 102: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
-	69,  // 103: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
-	71,  // 104: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
-	73,  // 105: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
-	75,  // 106: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
-	78,  // 107: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
-	4,   // 108: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
-	14,  // 109: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
-	16,  // 110: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
-	20,  // 111: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
-	23,  // 112: cellshift.v1.OperatorService.PlanSequenceJumps:output_type -> cellshift.v1.PlanSequenceJumpsResponse
-	25,  // 113: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
-	27,  // 114: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
-	30,  // 115: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
-	32,  // 116: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
-	34,  // 117: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
-	36,  // 118: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
-	43,  // 119: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
-	38,  // 120: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
-	40,  // 121: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
-	45,  // 122: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
-	12,  // 123: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
-	49,  // 124: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
-	49,  // 125: cellshift.v1.OperatorService.PlanBatch:output_type -> cellshift.v1.StartMovesResponse
-	12,  // 126: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
-	51,  // 127: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
-	12,  // 128: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
-	53,  // 129: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
-	12,  // 130: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 131: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 132: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 133: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 134: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 135: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 136: cellshift.v1.OperatorService.PromoteOldCopy:output_type -> cellshift.v1.MoveResponse
-	12,  // 137: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
-	12,  // 138: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
-	12,  // 139: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
-	12,  // 140: cellshift.v1.OperatorService.RestorePreservedRows:output_type -> cellshift.v1.MoveResponse
-	12,  // 141: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
-	60,  // 142: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
-	60,  // 143: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
-	63,  // 144: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
-	65,  // 145: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
-	68,  // 146: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
-	70,  // 147: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
-	72,  // 148: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
-	74,  // 149: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
-	76,  // 150: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
-	79,  // 151: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
-	108, // [108:152] is the sub-list for method output_type
-	64,  // [64:108] is the sub-list for method input_type
-	64,  // [64:64] is the sub-list for extension type_name
-	64,  // [64:64] is the sub-list for extension extendee
-	0,   // [0:64] is the sub-list for field type_name
+	93,  // 1: cellshift.v1.MoveOptions.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	94,  // 2: cellshift.v1.MoveOptions.limits:type_name -> cellshift.v1.Limits
+	9,   // 3: cellshift.v1.MoveOptions.cutover_window:type_name -> cellshift.v1.CutoverWindow
+	95,  // 4: cellshift.v1.CutoverWindow.start_time:type_name -> google.protobuf.Timestamp
+	95,  // 5: cellshift.v1.CutoverWindow.end_time:type_name -> google.protobuf.Timestamp
+	1,   // 6: cellshift.v1.CutoverHookStatus.state:type_name -> cellshift.v1.CutoverHookState
+	95,  // 7: cellshift.v1.CutoverHookStatus.start_time:type_name -> google.protobuf.Timestamp
+	96,  // 8: cellshift.v1.PhaseChange.phase:type_name -> cellshift.v1.Phase
+	95,  // 9: cellshift.v1.PhaseChange.time:type_name -> google.protobuf.Timestamp
+	97,  // 10: cellshift.v1.CutoverAttempt.timeline:type_name -> cellshift.v1.CutoverTimeline
+	95,  // 11: cellshift.v1.CutoverAttempt.time:type_name -> google.protobuf.Timestamp
+	96,  // 12: cellshift.v1.ReverseStatus.phase:type_name -> cellshift.v1.Phase
+	98,  // 13: cellshift.v1.ReverseStatus.progress:type_name -> cellshift.v1.Progress
+	95,  // 14: cellshift.v1.ReverseStatus.expire_time:type_name -> google.protobuf.Timestamp
+	2,   // 15: cellshift.v1.DeadlineStatus.state:type_name -> cellshift.v1.DeadlineState
+	95,  // 16: cellshift.v1.DeadlineStatus.expected_finish_time:type_name -> google.protobuf.Timestamp
+	96,  // 17: cellshift.v1.Move.phase:type_name -> cellshift.v1.Phase
+	8,   // 18: cellshift.v1.Move.options:type_name -> cellshift.v1.MoveOptions
+	98,  // 19: cellshift.v1.Move.progress:type_name -> cellshift.v1.Progress
+	12,  // 20: cellshift.v1.Move.attempts:type_name -> cellshift.v1.CutoverAttempt
+	11,  // 21: cellshift.v1.Move.phase_changes:type_name -> cellshift.v1.PhaseChange
+	95,  // 22: cellshift.v1.Move.create_time:type_name -> google.protobuf.Timestamp
+	95,  // 23: cellshift.v1.Move.finish_time:type_name -> google.protobuf.Timestamp
+	13,  // 24: cellshift.v1.Move.reverse:type_name -> cellshift.v1.ReverseStatus
+	95,  // 25: cellshift.v1.Move.cutover_request_expire_time:type_name -> google.protobuf.Timestamp
+	99,  // 26: cellshift.v1.Move.copy_audits:type_name -> cellshift.v1.CopyAudit
+	14,  // 27: cellshift.v1.Move.deadline:type_name -> cellshift.v1.DeadlineStatus
+	10,  // 28: cellshift.v1.Move.cutover_hook:type_name -> cellshift.v1.CutoverHookStatus
+	100, // 29: cellshift.v1.MoveRequest.cutover_timeout:type_name -> google.protobuf.Duration
+	15,  // 30: cellshift.v1.MoveResponse.move:type_name -> cellshift.v1.Move
+	101, // 31: cellshift.v1.ApplyTenancyResponse.problems:type_name -> cellshift.v1.Problem
+	102, // 32: cellshift.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	103, // 33: cellshift.v1.Cell.connections:type_name -> cellshift.v1.CellConnections
+	23,  // 34: cellshift.v1.Cell.global_tables:type_name -> cellshift.v1.GlobalTablesStatus
+	101, // 35: cellshift.v1.ProblemsResponse.problems:type_name -> cellshift.v1.Problem
+	22,  // 36: cellshift.v1.AddCellResponse.cell:type_name -> cellshift.v1.Cell
+	101, // 37: cellshift.v1.AddCellResponse.problems:type_name -> cellshift.v1.Problem
+	27,  // 38: cellshift.v1.PlanSequenceJumpsRequest.cell:type_name -> cellshift.v1.AddCellRequest
+	30,  // 39: cellshift.v1.PlanSequenceJumpsResponse.jumps:type_name -> cellshift.v1.SequenceJump
+	101, // 40: cellshift.v1.PlanSequenceJumpsResponse.problems:type_name -> cellshift.v1.Problem
+	22,  // 41: cellshift.v1.ListCellsResponse.cells:type_name -> cellshift.v1.Cell
+	8,   // 42: cellshift.v1.DrainCellRequest.options:type_name -> cellshift.v1.MoveOptions
+	36,  // 43: cellshift.v1.DrainCellResponse.moves:type_name -> cellshift.v1.ProposedMove
+	58,  // 44: cellshift.v1.PurgeCellResponse.results:type_name -> cellshift.v1.StartMoveResult
+	3,   // 45: cellshift.v1.RebalanceRequest.metric:type_name -> cellshift.v1.LoadMetric
+	8,   // 46: cellshift.v1.RebalanceRequest.options:type_name -> cellshift.v1.MoveOptions
+	36,  // 47: cellshift.v1.RebalanceResponse.moves:type_name -> cellshift.v1.ProposedMove
+	104, // 48: cellshift.v1.CreateTenantResponse.route:type_name -> cellshift.v1.Route
+	102, // 49: cellshift.v1.BeginMigrationResponse.cells:type_name -> cellshift.v1.CellAddress
+	104, // 50: cellshift.v1.Tenant.route:type_name -> cellshift.v1.Route
+	96,  // 51: cellshift.v1.Tenant.phase:type_name -> cellshift.v1.Phase
+	3,   // 52: cellshift.v1.ListTenantsRequest.order:type_name -> cellshift.v1.LoadMetric
+	51,  // 53: cellshift.v1.ListTenantsResponse.tenants:type_name -> cellshift.v1.Tenant
+	93,  // 54: cellshift.v1.PlanMoveRequest.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	105, // 55: cellshift.v1.PlanMoveResponse.plan:type_name -> cellshift.v1.Plan
+	8,   // 56: cellshift.v1.StartMoveRequest.options:type_name -> cellshift.v1.MoveOptions
+	56,  // 57: cellshift.v1.StartMovesRequest.moves:type_name -> cellshift.v1.StartMoveRequest
+	15,  // 58: cellshift.v1.StartMoveResult.move:type_name -> cellshift.v1.Move
+	58,  // 59: cellshift.v1.StartMovesResponse.results:type_name -> cellshift.v1.StartMoveResult
+	15,  // 60: cellshift.v1.ListMovesResponse.moves:type_name -> cellshift.v1.Move
+	95,  // 61: cellshift.v1.ProgressSample.time:type_name -> google.protobuf.Timestamp
+	62,  // 62: cellshift.v1.GetMoveHistoryResponse.samples:type_name -> cellshift.v1.ProgressSample
+	95,  // 63: cellshift.v1.SetMoveLimitsRequest.deadline:type_name -> google.protobuf.Timestamp
+	9,   // 64: cellshift.v1.SetMoveLimitsRequest.cutover_window:type_name -> cellshift.v1.CutoverWindow
+	100, // 65: cellshift.v1.Settings.reverse_duration:type_name -> google.protobuf.Duration
+	100, // 66: cellshift.v1.Settings.max_pause:type_name -> google.protobuf.Duration
+	100, // 67: cellshift.v1.Settings.cutover_hook_timeout:type_name -> google.protobuf.Duration
+	68,  // 68: cellshift.v1.UpdateSettingsRequest.cutover_windows:type_name -> cellshift.v1.CutoverWindows
+	100, // 69: cellshift.v1.UpdateSettingsRequest.reverse_duration:type_name -> google.protobuf.Duration
+	100, // 70: cellshift.v1.UpdateSettingsRequest.max_pause:type_name -> google.protobuf.Duration
+	100, // 71: cellshift.v1.UpdateSettingsRequest.cutover_hook_timeout:type_name -> google.protobuf.Duration
+	66,  // 72: cellshift.v1.SettingsResponse.settings:type_name -> cellshift.v1.Settings
+	4,   // 73: cellshift.v1.Process.role:type_name -> cellshift.v1.ProcessRole
+	5,   // 74: cellshift.v1.Process.state:type_name -> cellshift.v1.ProcessState
+	95,  // 75: cellshift.v1.Process.last_contact_time:type_name -> google.protobuf.Timestamp
+	71,  // 76: cellshift.v1.ListProcessesResponse.processes:type_name -> cellshift.v1.Process
+	74,  // 77: cellshift.v1.ListMoversResponse.movers:type_name -> cellshift.v1.Mover
+	79,  // 78: cellshift.v1.ListMembersResponse.members:type_name -> cellshift.v1.Member
+	104, // 79: cellshift.v1.RestoreResponse.advanced_routes:type_name -> cellshift.v1.Route
+	95,  // 80: cellshift.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	90,  // 81: cellshift.v1.ListAuditEventsResponse.events:type_name -> cellshift.v1.AuditEvent
+	6,   // 82: cellshift.v1.OperatorService.GetAccess:input_type -> cellshift.v1.GetAccessRequest
+	18,  // 83: cellshift.v1.OperatorService.ApplyTenancy:input_type -> cellshift.v1.ApplyTenancyRequest
+	20,  // 84: cellshift.v1.OperatorService.GetTenancy:input_type -> cellshift.v1.GetTenancyRequest
+	24,  // 85: cellshift.v1.OperatorService.PlanCell:input_type -> cellshift.v1.PlanCellRequest
+	25,  // 86: cellshift.v1.OperatorService.ProvisionCell:input_type -> cellshift.v1.ProvisionCellRequest
+	27,  // 87: cellshift.v1.OperatorService.AddCell:input_type -> cellshift.v1.AddCellRequest
+	29,  // 88: cellshift.v1.OperatorService.PlanSequenceJumps:input_type -> cellshift.v1.PlanSequenceJumpsRequest
+	32,  // 89: cellshift.v1.OperatorService.ListCells:input_type -> cellshift.v1.ListCellsRequest
+	34,  // 90: cellshift.v1.OperatorService.RemoveCell:input_type -> cellshift.v1.RemoveCellRequest
+	37,  // 91: cellshift.v1.OperatorService.DrainCell:input_type -> cellshift.v1.DrainCellRequest
+	39,  // 92: cellshift.v1.OperatorService.PurgeCell:input_type -> cellshift.v1.PurgeCellRequest
+	41,  // 93: cellshift.v1.OperatorService.Rebalance:input_type -> cellshift.v1.RebalanceRequest
+	43,  // 94: cellshift.v1.OperatorService.CreateTenant:input_type -> cellshift.v1.CreateTenantRequest
+	45,  // 95: cellshift.v1.OperatorService.DeleteTenant:input_type -> cellshift.v1.DeleteTenantRequest
+	52,  // 96: cellshift.v1.OperatorService.ListTenants:input_type -> cellshift.v1.ListTenantsRequest
+	47,  // 97: cellshift.v1.OperatorService.BeginMigration:input_type -> cellshift.v1.BeginMigrationRequest
+	49,  // 98: cellshift.v1.OperatorService.EndMigration:input_type -> cellshift.v1.EndMigrationRequest
+	54,  // 99: cellshift.v1.OperatorService.PlanMove:input_type -> cellshift.v1.PlanMoveRequest
+	56,  // 100: cellshift.v1.OperatorService.StartMove:input_type -> cellshift.v1.StartMoveRequest
+	57,  // 101: cellshift.v1.OperatorService.StartMoves:input_type -> cellshift.v1.StartMovesRequest
+	57,  // 102: cellshift.v1.OperatorService.PlanBatch:input_type -> cellshift.v1.StartMovesRequest
+	16,  // 103: cellshift.v1.OperatorService.GetMove:input_type -> cellshift.v1.MoveRequest
+	16,  // 104: cellshift.v1.OperatorService.GetMoveReport:input_type -> cellshift.v1.MoveRequest
+	60,  // 105: cellshift.v1.OperatorService.ListMoves:input_type -> cellshift.v1.ListMovesRequest
+	16,  // 106: cellshift.v1.OperatorService.WatchMove:input_type -> cellshift.v1.MoveRequest
+	16,  // 107: cellshift.v1.OperatorService.GetMoveHistory:input_type -> cellshift.v1.MoveRequest
+	16,  // 108: cellshift.v1.OperatorService.PauseMove:input_type -> cellshift.v1.MoveRequest
+	16,  // 109: cellshift.v1.OperatorService.ResumeMove:input_type -> cellshift.v1.MoveRequest
+	16,  // 110: cellshift.v1.OperatorService.VerifyMove:input_type -> cellshift.v1.MoveRequest
+	16,  // 111: cellshift.v1.OperatorService.AbortMove:input_type -> cellshift.v1.MoveRequest
+	16,  // 112: cellshift.v1.OperatorService.CutoverMove:input_type -> cellshift.v1.MoveRequest
+	16,  // 113: cellshift.v1.OperatorService.CancelCutover:input_type -> cellshift.v1.MoveRequest
+	16,  // 114: cellshift.v1.OperatorService.RevertMove:input_type -> cellshift.v1.MoveRequest
+	16,  // 115: cellshift.v1.OperatorService.PromoteOldCopy:input_type -> cellshift.v1.MoveRequest
+	16,  // 116: cellshift.v1.OperatorService.PurgeMove:input_type -> cellshift.v1.MoveRequest
+	16,  // 117: cellshift.v1.OperatorService.RestartCopyAudit:input_type -> cellshift.v1.MoveRequest
+	16,  // 118: cellshift.v1.OperatorService.WaiveCopyAudits:input_type -> cellshift.v1.MoveRequest
+	64,  // 119: cellshift.v1.OperatorService.RestorePreservedRows:input_type -> cellshift.v1.RestorePreservedRowsRequest
+	65,  // 120: cellshift.v1.OperatorService.SetMoveLimits:input_type -> cellshift.v1.SetMoveLimitsRequest
+	67,  // 121: cellshift.v1.OperatorService.GetSettings:input_type -> cellshift.v1.GetSettingsRequest
+	69,  // 122: cellshift.v1.OperatorService.UpdateSettings:input_type -> cellshift.v1.UpdateSettingsRequest
+	72,  // 123: cellshift.v1.OperatorService.ListProcesses:input_type -> cellshift.v1.ListProcessesRequest
+	75,  // 124: cellshift.v1.OperatorService.ListMovers:input_type -> cellshift.v1.ListMoversRequest
+	77,  // 125: cellshift.v1.OperatorService.DrainMover:input_type -> cellshift.v1.DrainMoverRequest
+	80,  // 126: cellshift.v1.OperatorService.ListMembers:input_type -> cellshift.v1.ListMembersRequest
+	82,  // 127: cellshift.v1.OperatorService.AddMember:input_type -> cellshift.v1.AddMemberRequest
+	84,  // 128: cellshift.v1.OperatorService.RemoveMember:input_type -> cellshift.v1.RemoveMemberRequest
+	86,  // 129: cellshift.v1.OperatorService.Backup:input_type -> cellshift.v1.BackupRequest
+	88,  // 130: cellshift.v1.OperatorService.Restore:input_type -> cellshift.v1.RestoreRequest
+	91,  // 131: cellshift.v1.OperatorService.ListAuditEvents:input_type -> cellshift.v1.ListAuditEventsRequest
+	7,   // 132: cellshift.v1.OperatorService.GetAccess:output_type -> cellshift.v1.GetAccessResponse
+	19,  // 133: cellshift.v1.OperatorService.ApplyTenancy:output_type -> cellshift.v1.ApplyTenancyResponse
+	21,  // 134: cellshift.v1.OperatorService.GetTenancy:output_type -> cellshift.v1.GetTenancyResponse
+	26,  // 135: cellshift.v1.OperatorService.PlanCell:output_type -> cellshift.v1.ProblemsResponse
+	26,  // 136: cellshift.v1.OperatorService.ProvisionCell:output_type -> cellshift.v1.ProblemsResponse
+	28,  // 137: cellshift.v1.OperatorService.AddCell:output_type -> cellshift.v1.AddCellResponse
+	31,  // 138: cellshift.v1.OperatorService.PlanSequenceJumps:output_type -> cellshift.v1.PlanSequenceJumpsResponse
+	33,  // 139: cellshift.v1.OperatorService.ListCells:output_type -> cellshift.v1.ListCellsResponse
+	35,  // 140: cellshift.v1.OperatorService.RemoveCell:output_type -> cellshift.v1.RemoveCellResponse
+	38,  // 141: cellshift.v1.OperatorService.DrainCell:output_type -> cellshift.v1.DrainCellResponse
+	40,  // 142: cellshift.v1.OperatorService.PurgeCell:output_type -> cellshift.v1.PurgeCellResponse
+	42,  // 143: cellshift.v1.OperatorService.Rebalance:output_type -> cellshift.v1.RebalanceResponse
+	44,  // 144: cellshift.v1.OperatorService.CreateTenant:output_type -> cellshift.v1.CreateTenantResponse
+	46,  // 145: cellshift.v1.OperatorService.DeleteTenant:output_type -> cellshift.v1.DeleteTenantResponse
+	53,  // 146: cellshift.v1.OperatorService.ListTenants:output_type -> cellshift.v1.ListTenantsResponse
+	48,  // 147: cellshift.v1.OperatorService.BeginMigration:output_type -> cellshift.v1.BeginMigrationResponse
+	50,  // 148: cellshift.v1.OperatorService.EndMigration:output_type -> cellshift.v1.EndMigrationResponse
+	55,  // 149: cellshift.v1.OperatorService.PlanMove:output_type -> cellshift.v1.PlanMoveResponse
+	17,  // 150: cellshift.v1.OperatorService.StartMove:output_type -> cellshift.v1.MoveResponse
+	59,  // 151: cellshift.v1.OperatorService.StartMoves:output_type -> cellshift.v1.StartMovesResponse
+	59,  // 152: cellshift.v1.OperatorService.PlanBatch:output_type -> cellshift.v1.StartMovesResponse
+	17,  // 153: cellshift.v1.OperatorService.GetMove:output_type -> cellshift.v1.MoveResponse
+	17,  // 154: cellshift.v1.OperatorService.GetMoveReport:output_type -> cellshift.v1.MoveResponse
+	61,  // 155: cellshift.v1.OperatorService.ListMoves:output_type -> cellshift.v1.ListMovesResponse
+	17,  // 156: cellshift.v1.OperatorService.WatchMove:output_type -> cellshift.v1.MoveResponse
+	63,  // 157: cellshift.v1.OperatorService.GetMoveHistory:output_type -> cellshift.v1.GetMoveHistoryResponse
+	17,  // 158: cellshift.v1.OperatorService.PauseMove:output_type -> cellshift.v1.MoveResponse
+	17,  // 159: cellshift.v1.OperatorService.ResumeMove:output_type -> cellshift.v1.MoveResponse
+	17,  // 160: cellshift.v1.OperatorService.VerifyMove:output_type -> cellshift.v1.MoveResponse
+	17,  // 161: cellshift.v1.OperatorService.AbortMove:output_type -> cellshift.v1.MoveResponse
+	17,  // 162: cellshift.v1.OperatorService.CutoverMove:output_type -> cellshift.v1.MoveResponse
+	17,  // 163: cellshift.v1.OperatorService.CancelCutover:output_type -> cellshift.v1.MoveResponse
+	17,  // 164: cellshift.v1.OperatorService.RevertMove:output_type -> cellshift.v1.MoveResponse
+	17,  // 165: cellshift.v1.OperatorService.PromoteOldCopy:output_type -> cellshift.v1.MoveResponse
+	17,  // 166: cellshift.v1.OperatorService.PurgeMove:output_type -> cellshift.v1.MoveResponse
+	17,  // 167: cellshift.v1.OperatorService.RestartCopyAudit:output_type -> cellshift.v1.MoveResponse
+	17,  // 168: cellshift.v1.OperatorService.WaiveCopyAudits:output_type -> cellshift.v1.MoveResponse
+	17,  // 169: cellshift.v1.OperatorService.RestorePreservedRows:output_type -> cellshift.v1.MoveResponse
+	17,  // 170: cellshift.v1.OperatorService.SetMoveLimits:output_type -> cellshift.v1.MoveResponse
+	70,  // 171: cellshift.v1.OperatorService.GetSettings:output_type -> cellshift.v1.SettingsResponse
+	70,  // 172: cellshift.v1.OperatorService.UpdateSettings:output_type -> cellshift.v1.SettingsResponse
+	73,  // 173: cellshift.v1.OperatorService.ListProcesses:output_type -> cellshift.v1.ListProcessesResponse
+	76,  // 174: cellshift.v1.OperatorService.ListMovers:output_type -> cellshift.v1.ListMoversResponse
+	78,  // 175: cellshift.v1.OperatorService.DrainMover:output_type -> cellshift.v1.DrainMoverResponse
+	81,  // 176: cellshift.v1.OperatorService.ListMembers:output_type -> cellshift.v1.ListMembersResponse
+	83,  // 177: cellshift.v1.OperatorService.AddMember:output_type -> cellshift.v1.AddMemberResponse
+	85,  // 178: cellshift.v1.OperatorService.RemoveMember:output_type -> cellshift.v1.RemoveMemberResponse
+	87,  // 179: cellshift.v1.OperatorService.Backup:output_type -> cellshift.v1.BackupResponse
+	89,  // 180: cellshift.v1.OperatorService.Restore:output_type -> cellshift.v1.RestoreResponse
+	92,  // 181: cellshift.v1.OperatorService.ListAuditEvents:output_type -> cellshift.v1.ListAuditEventsResponse
+	132, // [132:182] is the sub-list for method output_type
+	82,  // [82:132] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_operator_proto_init() }
@@ -5579,20 +6604,20 @@ func file_cellshift_v1_operator_proto_init() {
 	}
 	file_cellshift_v1_route_proto_init()
 	file_cellshift_v1_work_proto_init()
-	file_cellshift_v1_operator_proto_msgTypes[16].OneofWrappers = []any{}
-	file_cellshift_v1_operator_proto_msgTypes[18].OneofWrappers = []any{
+	file_cellshift_v1_operator_proto_msgTypes[21].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[23].OneofWrappers = []any{
 		(*PlanSequenceJumpsRequest_Cell)(nil),
 		(*PlanSequenceJumpsRequest_TenancyFile)(nil),
 	}
-	file_cellshift_v1_operator_proto_msgTypes[52].OneofWrappers = []any{}
-	file_cellshift_v1_operator_proto_msgTypes[56].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[59].OneofWrappers = []any{}
+	file_cellshift_v1_operator_proto_msgTypes[63].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_operator_proto_rawDesc), len(file_cellshift_v1_operator_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   77,
+			NumEnums:      6,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

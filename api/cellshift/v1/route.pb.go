@@ -271,9 +271,13 @@ type CellAddress struct {
 	Hosts    []string `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	Database string   `protobuf:"bytes,3,opt,name=database,proto3" json:"database,omitempty"`
 	// The ID that the database has saved beside name. Only the RouteService sets it.
-	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	// The sslmode of the cell's DSN, if that requires TLS. Only the RouteService sets it.
+	SslMode string `protobuf:"bytes,5,opt,name=ssl_mode,json=sslMode,proto3" json:"ssl_mode,omitempty"`
+	// The sslrootcert that goes with ssl_mode: a path, or "system".
+	SslRootCertificate string `protobuf:"bytes,6,opt,name=ssl_root_certificate,json=sslRootCertificate,proto3" json:"ssl_root_certificate,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CellAddress) Reset() {
@@ -330,6 +334,20 @@ func (x *CellAddress) GetDatabase() string {
 func (x *CellAddress) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *CellAddress) GetSslMode() string {
+	if x != nil {
+		return x.SslMode
+	}
+	return ""
+}
+
+func (x *CellAddress) GetSslRootCertificate() string {
+	if x != nil {
+		return x.SslRootCertificate
 	}
 	return ""
 }
@@ -1482,12 +1500,14 @@ const file_cellshift_v1_route_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x03R\n" +
 	"durationMs\x12'\n" +
-	"\x0fcancels_writers\x182 \x01(\bR\x0ecancelsWriters\"c\n" +
+	"\x0fcancels_writers\x182 \x01(\bR\x0ecancelsWriters\"\xb0\x01\n" +
 	"\vCellAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x12\x1a\n" +
 	"\bdatabase\x18\x03 \x01(\tR\bdatabase\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02id\")\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\x12\x19\n" +
+	"\bssl_mode\x18\x05 \x01(\tR\asslMode\x120\n" +
+	"\x14ssl_root_certificate\x18\x06 \x01(\tR\x12sslRootCertificate\")\n" +
 	"\x0fGetRouteRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"l\n" +
 	"\x10GetRouteResponse\x12)\n" +

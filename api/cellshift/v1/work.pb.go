@@ -596,13 +596,20 @@ type Replication struct {
 	MaxPause *durationpb.Duration `protobuf:"bytes,20,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
 	// MoveOptions.cancel_writers_after_ms.
 	CancelWritersAfterMs int64 `protobuf:"varint,50,opt,name=cancel_writers_after_ms,json=cancelWritersAfterMs,proto3" json:"cancel_writers_after_ms,omitempty"`
+	// Move.total_pause_ms, and its limit.
+	TotalPause    *durationpb.Duration `protobuf:"bytes,51,opt,name=total_pause,json=totalPause,proto3" json:"total_pause,omitempty"`
+	MaxTotalPause *durationpb.Duration `protobuf:"bytes,52,opt,name=max_total_pause,json=maxTotalPause,proto3" json:"max_total_pause,omitempty"`
+	// How long the move may delay the tenant's heaviest writers in total. Absent if it may not.
+	MaxBackPressure *durationpb.Duration `protobuf:"bytes,53,opt,name=max_back_pressure,json=maxBackPressure,proto3" json:"max_back_pressure,omitempty"`
 	// The target has a declared capacity, so preflight ends with CheckCapacity.
 	ChecksCapacity bool `protobuf:"varint,71,opt,name=checks_capacity,json=checksCapacity,proto3" json:"checks_capacity,omitempty"`
 	// The source's hosts that were a primary when they last answered. One that is silent has failed, and is no standby.
 	SourcePrimaryHosts []string `protobuf:"bytes,90,rep,name=source_primary_hosts,json=sourcePrimaryHosts,proto3" json:"source_primary_hosts,omitempty"`
 	TargetPrimaryHosts []string `protobuf:"bytes,91,rep,name=target_primary_hosts,json=targetPrimaryHosts,proto3" json:"target_primary_hosts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The move began with a check of the application's roles, so its cutover repeats that check.
+	ChecksRoles   bool `protobuf:"varint,92,opt,name=checks_roles,json=checksRoles,proto3" json:"checks_roles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replication) Reset() {
@@ -705,6 +712,27 @@ func (x *Replication) GetCancelWritersAfterMs() int64 {
 	return 0
 }
 
+func (x *Replication) GetTotalPause() *durationpb.Duration {
+	if x != nil {
+		return x.TotalPause
+	}
+	return nil
+}
+
+func (x *Replication) GetMaxTotalPause() *durationpb.Duration {
+	if x != nil {
+		return x.MaxTotalPause
+	}
+	return nil
+}
+
+func (x *Replication) GetMaxBackPressure() *durationpb.Duration {
+	if x != nil {
+		return x.MaxBackPressure
+	}
+	return nil
+}
+
 func (x *Replication) GetChecksCapacity() bool {
 	if x != nil {
 		return x.ChecksCapacity
@@ -724,6 +752,13 @@ func (x *Replication) GetTargetPrimaryHosts() []string {
 		return x.TargetPrimaryHosts
 	}
 	return nil
+}
+
+func (x *Replication) GetChecksRoles() bool {
+	if x != nil {
+		return x.ChecksRoles
+	}
+	return false
 }
 
 // CopyAudit is the comparison of one old copy with the owner, after the flip.
@@ -1208,8 +1243,13 @@ type Progress struct {
 	IsPaused bool `protobuf:"varint,50,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	// The number of keys whose rows a repair, an abort or a purge has left in cellshift.copy_audit_difference, by the cell of the deleted copy.
 	PreservedCounts map[string]int64 `protobuf:"bytes,51,rep,name=preserved_counts,json=preservedCounts,proto3" json:"preserved_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The first of the target's tables whose analysis has failed, each with its error.
+	FailedAnalyses []string      `protobuf:"bytes,60,rep,name=failed_analyses,json=failedAnalyses,proto3" json:"failed_analyses,omitempty"`
+	BackPressure   *BackPressure `protobuf:"bytes,70,opt,name=back_pressure,json=backPressure,proto3" json:"back_pressure,omitempty"`
+	// The name of the cutover gate that has not passed, or is running.
+	Gate          string `protobuf:"bytes,71,opt,name=gate,proto3" json:"gate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1431,20 +1471,108 @@ func (x *Progress) GetPreservedCounts() map[string]int64 {
 	return nil
 }
 
+func (x *Progress) GetFailedAnalyses() []string {
+	if x != nil {
+		return x.FailedAnalyses
+	}
+	return nil
+}
+
+func (x *Progress) GetBackPressure() *BackPressure {
+	if x != nil {
+		return x.BackPressure
+	}
+	return nil
+}
+
+func (x *Progress) GetGate() string {
+	if x != nil {
+		return x.Gate
+	}
+	return ""
+}
+
+// BackPressure is the delay of a tenant's heaviest writers, which lets the target catch up.
+type BackPressure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tables whose writes are delayed now, and the delay for each row of a transaction.
+	Tables     []string `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	RowDelayMs float64  `protobuf:"fixed64,2,opt,name=row_delay_ms,json=rowDelayMs,proto3" json:"row_delay_ms,omitempty"`
+	// How long the move has delayed writes so far.
+	TotalMs       int64 `protobuf:"varint,3,opt,name=total_ms,json=totalMs,proto3" json:"total_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackPressure) Reset() {
+	*x = BackPressure{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackPressure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackPressure) ProtoMessage() {}
+
+func (x *BackPressure) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackPressure.ProtoReflect.Descriptor instead.
+func (*BackPressure) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BackPressure) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *BackPressure) GetRowDelayMs() float64 {
+	if x != nil {
+		return x.RowDelayMs
+	}
+	return 0
+}
+
+func (x *BackPressure) GetTotalMs() int64 {
+	if x != nil {
+		return x.TotalMs
+	}
+	return 0
+}
+
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True if the problem prevents the move.
-	Blocking      bool   `protobuf:"varint,1,opt,name=blocking,proto3" json:"blocking,omitempty"`
-	Check         string `protobuf:"bytes,2,opt,name=check,proto3" json:"check,omitempty"`
-	Description   string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
-	Remedy        string `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	Blocking    bool   `protobuf:"varint,1,opt,name=blocking,proto3" json:"blocking,omitempty"`
+	Check       string `protobuf:"bytes,2,opt,name=check,proto3" json:"check,omitempty"`
+	Description string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	Remedy      string `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// The lines of the tenancy file that lift the problem.
+	Declarations []*Declaration `protobuf:"bytes,5,rep,name=declarations,proto3" json:"declarations,omitempty"`
+	// The SQL of the remedy, if a superuser can apply it that way.
+	Statements    []string `protobuf:"bytes,6,rep,name=statements,proto3" json:"statements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[11]
+	mi := &file_cellshift_v1_work_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1584,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[11]
+	mi := &file_cellshift_v1_work_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1597,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{11}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Problem) GetBlocking() bool {
@@ -1500,18 +1628,97 @@ func (x *Problem) GetRemedy() string {
 	return ""
 }
 
+func (x *Problem) GetDeclarations() []*Declaration {
+	if x != nil {
+		return x.Declarations
+	}
+	return nil
+}
+
+func (x *Problem) GetStatements() []string {
+	if x != nil {
+		return x.Statements
+	}
+	return nil
+}
+
+type Declaration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A top-level key of the tenancy file.
+	Section string `protobuf:"bytes,1,opt,name=section,proto3" json:"section,omitempty"`
+	// One line of YAML under that key.
+	Entry string `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	// What the entry asserts.
+	Comment       string `protobuf:"bytes,3,opt,name=comment,proto3" json:"comment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Declaration) Reset() {
+	*x = Declaration{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Declaration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Declaration) ProtoMessage() {}
+
+func (x *Declaration) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Declaration.ProtoReflect.Descriptor instead.
+func (*Declaration) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Declaration) GetSection() string {
+	if x != nil {
+		return x.Section
+	}
+	return ""
+}
+
+func (x *Declaration) GetEntry() string {
+	if x != nil {
+		return x.Entry
+	}
+	return ""
+}
+
+func (x *Declaration) GetComment() string {
+	if x != nil {
+		return x.Comment
+	}
+	return ""
+}
+
 type TableSize struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Rows          int64                  `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Rows  int64                  `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Absent if the rows go directly from the source to the target.
+	TiledLoad     *TiledLoad `protobuf:"bytes,4,opt,name=tiled_load,json=tiledLoad,proto3" json:"tiled_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableSize) Reset() {
 	*x = TableSize{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[12]
+	mi := &file_cellshift_v1_work_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1730,7 @@ func (x *TableSize) String() string {
 func (*TableSize) ProtoMessage() {}
 
 func (x *TableSize) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[12]
+	mi := &file_cellshift_v1_work_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1743,7 @@ func (x *TableSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
 func (*TableSize) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{12}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TableSize) GetTable() string {
@@ -1556,6 +1763,100 @@ func (x *TableSize) GetRows() int64 {
 func (x *TableSize) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *TableSize) GetTiledLoad() *TiledLoad {
+	if x != nil {
+		return x.TiledLoad
+	}
+	return nil
+}
+
+// A load through a spill on the mover's disk, for a table whose random indexes exceed the target's memory.
+type TiledLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each segment of the table, or of a partition, is sorted in one spill and loaded in tiles_per_segment tiles.
+	Segments        int32    `protobuf:"varint,1,opt,name=segments,proto3" json:"segments,omitempty"`
+	TilesPerSegment int32    `protobuf:"varint,2,opt,name=tiles_per_segment,json=tilesPerSegment,proto3" json:"tiles_per_segment,omitempty"`
+	SpillBytes      int64    `protobuf:"varint,3,opt,name=spill_bytes,json=spillBytes,proto3" json:"spill_bytes,omitempty"`
+	RandomIndexes   []string `protobuf:"bytes,4,rep,name=random_indexes,json=randomIndexes,proto3" json:"random_indexes,omitempty"`
+	// The expected page reads and writes per row on the target, with and without tiles.
+	PageAccessesPerRow       float64 `protobuf:"fixed64,5,opt,name=page_accesses_per_row,json=pageAccessesPerRow,proto3" json:"page_accesses_per_row,omitempty"`
+	DirectPageAccessesPerRow float64 `protobuf:"fixed64,6,opt,name=direct_page_accesses_per_row,json=directPageAccessesPerRow,proto3" json:"direct_page_accesses_per_row,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *TiledLoad) Reset() {
+	*x = TiledLoad{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TiledLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TiledLoad) ProtoMessage() {}
+
+func (x *TiledLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TiledLoad.ProtoReflect.Descriptor instead.
+func (*TiledLoad) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TiledLoad) GetSegments() int32 {
+	if x != nil {
+		return x.Segments
+	}
+	return 0
+}
+
+func (x *TiledLoad) GetTilesPerSegment() int32 {
+	if x != nil {
+		return x.TilesPerSegment
+	}
+	return 0
+}
+
+func (x *TiledLoad) GetSpillBytes() int64 {
+	if x != nil {
+		return x.SpillBytes
+	}
+	return 0
+}
+
+func (x *TiledLoad) GetRandomIndexes() []string {
+	if x != nil {
+		return x.RandomIndexes
+	}
+	return nil
+}
+
+func (x *TiledLoad) GetPageAccessesPerRow() float64 {
+	if x != nil {
+		return x.PageAccessesPerRow
+	}
+	return 0
+}
+
+func (x *TiledLoad) GetDirectPageAccessesPerRow() float64 {
+	if x != nil {
+		return x.DirectPageAccessesPerRow
 	}
 	return 0
 }
@@ -1585,7 +1886,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[13]
+	mi := &file_cellshift_v1_work_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1898,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[13]
+	mi := &file_cellshift_v1_work_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1911,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{13}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Plan) GetProblems() []*Problem {
@@ -1714,7 +2015,7 @@ type Preparation struct {
 
 func (x *Preparation) Reset() {
 	*x = Preparation{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[14]
+	mi := &file_cellshift_v1_work_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +2027,7 @@ func (x *Preparation) String() string {
 func (*Preparation) ProtoMessage() {}
 
 func (x *Preparation) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[14]
+	mi := &file_cellshift_v1_work_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +2040,7 @@ func (x *Preparation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preparation.ProtoReflect.Descriptor instead.
 func (*Preparation) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{14}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Preparation) GetChanges() []*SettingChange {
@@ -1787,7 +2088,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[15]
+	mi := &file_cellshift_v1_work_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2100,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[15]
+	mi := &file_cellshift_v1_work_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2113,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SettingChange) GetName() string {
@@ -1854,7 +2155,7 @@ type WalSettings struct {
 
 func (x *WalSettings) Reset() {
 	*x = WalSettings{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[16]
+	mi := &file_cellshift_v1_work_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2167,7 @@ func (x *WalSettings) String() string {
 func (*WalSettings) ProtoMessage() {}
 
 func (x *WalSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[16]
+	mi := &file_cellshift_v1_work_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2180,7 @@ func (x *WalSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalSettings.ProtoReflect.Descriptor instead.
 func (*WalSettings) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WalSettings) GetMinWalBytes() int64 {
@@ -1983,7 +2284,7 @@ type CutoverTimeline struct {
 
 func (x *CutoverTimeline) Reset() {
 	*x = CutoverTimeline{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[17]
+	mi := &file_cellshift_v1_work_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2296,7 @@ func (x *CutoverTimeline) String() string {
 func (*CutoverTimeline) ProtoMessage() {}
 
 func (x *CutoverTimeline) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[17]
+	mi := &file_cellshift_v1_work_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2309,7 @@ func (x *CutoverTimeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverTimeline.ProtoReflect.Descriptor instead.
 func (*CutoverTimeline) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CutoverTimeline) GetPrepareMs() float64 {
@@ -2071,7 +2372,7 @@ type WatchJobsRequest struct {
 
 func (x *WatchJobsRequest) Reset() {
 	*x = WatchJobsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[18]
+	mi := &file_cellshift_v1_work_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2384,7 @@ func (x *WatchJobsRequest) String() string {
 func (*WatchJobsRequest) ProtoMessage() {}
 
 func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[18]
+	mi := &file_cellshift_v1_work_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2397,7 @@ func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchJobsRequest) GetMover() string {
@@ -2119,13 +2420,15 @@ type WatchJobsResponse struct {
 	TenancyFile []byte                 `protobuf:"bytes,2,opt,name=tenancy_file,json=tenancyFile,proto3" json:"tenancy_file,omitempty"`
 	// Set for the one mover that replicates the global tables.
 	GlobalReplication *GlobalReplication `protobuf:"bytes,70,opt,name=global_replication,json=globalReplication,proto3" json:"global_replication,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cells that the coordinator reaches, and some mover does not. Every mover probes them.
+	ProbedCells   []*CellAccess `protobuf:"bytes,80,rep,name=probed_cells,json=probedCells,proto3" json:"probed_cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchJobsResponse) Reset() {
 	*x = WatchJobsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[19]
+	mi := &file_cellshift_v1_work_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2440,7 @@ func (x *WatchJobsResponse) String() string {
 func (*WatchJobsResponse) ProtoMessage() {}
 
 func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[19]
+	mi := &file_cellshift_v1_work_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2453,7 @@ func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchJobsResponse) GetJobs() []*Job {
@@ -2174,6 +2477,13 @@ func (x *WatchJobsResponse) GetGlobalReplication() *GlobalReplication {
 	return nil
 }
 
+func (x *WatchJobsResponse) GetProbedCells() []*CellAccess {
+	if x != nil {
+		return x.ProbedCells
+	}
+	return nil
+}
+
 type GlobalReplication struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Home  *CellAccess            `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
@@ -2185,7 +2495,7 @@ type GlobalReplication struct {
 
 func (x *GlobalReplication) Reset() {
 	*x = GlobalReplication{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[20]
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2507,7 @@ func (x *GlobalReplication) String() string {
 func (*GlobalReplication) ProtoMessage() {}
 
 func (x *GlobalReplication) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[20]
+	mi := &file_cellshift_v1_work_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2520,7 @@ func (x *GlobalReplication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GlobalReplication.ProtoReflect.Descriptor instead.
 func (*GlobalReplication) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GlobalReplication) GetHome() *CellAccess {
@@ -2235,14 +2545,15 @@ type HeartbeatRequest struct {
 	// Sent on shutdown: the mover's jobs are reassigned at once.
 	Stopping bool `protobuf:"varint,4,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The cells whose clients' latency the mover's throttles need.
-	ObservedCells []string `protobuf:"bytes,30,rep,name=observed_cells,json=observedCells,proto3" json:"observed_cells,omitempty"`
+	ObservedCells []string          `protobuf:"bytes,30,rep,name=observed_cells,json=observedCells,proto3" json:"observed_cells,omitempty"`
+	Connectivity  *CellConnectivity `protobuf:"bytes,80,opt,name=connectivity,proto3" json:"connectivity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2565,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[21]
+	mi := &file_cellshift_v1_work_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2578,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HeartbeatRequest) GetMover() string {
@@ -2305,6 +2616,67 @@ func (x *HeartbeatRequest) GetObservedCells() []string {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetConnectivity() *CellConnectivity {
+	if x != nil {
+		return x.Connectivity
+	}
+	return nil
+}
+
+// CellConnectivity names cells of a mover's jobs and of WatchJobsResponse.probed_cells. Nothing is known about any other.
+type CellConnectivity struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	UnreachableCells []string               `protobuf:"bytes,1,rep,name=unreachable_cells,json=unreachableCells,proto3" json:"unreachable_cells,omitempty"`
+	// These have accepted every login of the last seconds.
+	ReachableCells []string `protobuf:"bytes,2,rep,name=reachable_cells,json=reachableCells,proto3" json:"reachable_cells,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CellConnectivity) Reset() {
+	*x = CellConnectivity{}
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellConnectivity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellConnectivity) ProtoMessage() {}
+
+func (x *CellConnectivity) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellConnectivity.ProtoReflect.Descriptor instead.
+func (*CellConnectivity) Descriptor() ([]byte, []int) {
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CellConnectivity) GetUnreachableCells() []string {
+	if x != nil {
+		return x.UnreachableCells
+	}
+	return nil
+}
+
+func (x *CellConnectivity) GetReachableCells() []string {
+	if x != nil {
+		return x.ReachableCells
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One entry for each observed cell and each controller that routers report to.
@@ -2315,7 +2687,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2699,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[22]
+	mi := &file_cellshift_v1_work_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2712,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HeartbeatResponse) GetLatencies() []*CellLatency {
@@ -2360,7 +2732,7 @@ type JobLease struct {
 
 func (x *JobLease) Reset() {
 	*x = JobLease{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2744,7 @@ func (x *JobLease) String() string {
 func (*JobLease) ProtoMessage() {}
 
 func (x *JobLease) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[23]
+	mi := &file_cellshift_v1_work_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2757,7 @@ func (x *JobLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobLease.ProtoReflect.Descriptor instead.
 func (*JobLease) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *JobLease) GetJobId() string {
@@ -2412,7 +2784,7 @@ type SetPhaseRequest struct {
 
 func (x *SetPhaseRequest) Reset() {
 	*x = SetPhaseRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2796,7 @@ func (x *SetPhaseRequest) String() string {
 func (*SetPhaseRequest) ProtoMessage() {}
 
 func (x *SetPhaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[24]
+	mi := &file_cellshift_v1_work_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2809,7 @@ func (x *SetPhaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPhaseRequest.ProtoReflect.Descriptor instead.
 func (*SetPhaseRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetPhaseRequest) GetLease() *JobLease {
@@ -2462,7 +2834,7 @@ type SetPhaseResponse struct {
 
 func (x *SetPhaseResponse) Reset() {
 	*x = SetPhaseResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2846,7 @@ func (x *SetPhaseResponse) String() string {
 func (*SetPhaseResponse) ProtoMessage() {}
 
 func (x *SetPhaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[25]
+	mi := &file_cellshift_v1_work_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2859,7 @@ func (x *SetPhaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPhaseResponse.ProtoReflect.Descriptor instead.
 func (*SetPhaseResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{25}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
 }
 
 type HoldLongTransactionsRequest struct {
@@ -2500,7 +2872,7 @@ type HoldLongTransactionsRequest struct {
 
 func (x *HoldLongTransactionsRequest) Reset() {
 	*x = HoldLongTransactionsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2884,7 @@ func (x *HoldLongTransactionsRequest) String() string {
 func (*HoldLongTransactionsRequest) ProtoMessage() {}
 
 func (x *HoldLongTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[26]
+	mi := &file_cellshift_v1_work_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2897,7 @@ func (x *HoldLongTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLongTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*HoldLongTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{26}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HoldLongTransactionsRequest) GetLease() *JobLease {
@@ -2550,7 +2922,7 @@ type HoldLongTransactionsResponse struct {
 
 func (x *HoldLongTransactionsResponse) Reset() {
 	*x = HoldLongTransactionsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2934,7 @@ func (x *HoldLongTransactionsResponse) String() string {
 func (*HoldLongTransactionsResponse) ProtoMessage() {}
 
 func (x *HoldLongTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[27]
+	mi := &file_cellshift_v1_work_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2947,7 @@ func (x *HoldLongTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLongTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*HoldLongTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{27}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
 }
 
 type WarmTargetCacheRequest struct {
@@ -2588,7 +2960,7 @@ type WarmTargetCacheRequest struct {
 
 func (x *WarmTargetCacheRequest) Reset() {
 	*x = WarmTargetCacheRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2972,7 @@ func (x *WarmTargetCacheRequest) String() string {
 func (*WarmTargetCacheRequest) ProtoMessage() {}
 
 func (x *WarmTargetCacheRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[28]
+	mi := &file_cellshift_v1_work_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2985,7 @@ func (x *WarmTargetCacheRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmTargetCacheRequest.ProtoReflect.Descriptor instead.
 func (*WarmTargetCacheRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{28}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WarmTargetCacheRequest) GetLease() *JobLease {
@@ -2638,7 +3010,7 @@ type WarmTargetCacheResponse struct {
 
 func (x *WarmTargetCacheResponse) Reset() {
 	*x = WarmTargetCacheResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +3022,7 @@ func (x *WarmTargetCacheResponse) String() string {
 func (*WarmTargetCacheResponse) ProtoMessage() {}
 
 func (x *WarmTargetCacheResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[29]
+	mi := &file_cellshift_v1_work_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +3035,7 @@ func (x *WarmTargetCacheResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmTargetCacheResponse.ProtoReflect.Descriptor instead.
 func (*WarmTargetCacheResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{29}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
 }
 
 type FinishJobRequest struct {
@@ -2678,7 +3050,7 @@ type FinishJobRequest struct {
 
 func (x *FinishJobRequest) Reset() {
 	*x = FinishJobRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +3062,7 @@ func (x *FinishJobRequest) String() string {
 func (*FinishJobRequest) ProtoMessage() {}
 
 func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[30]
+	mi := &file_cellshift_v1_work_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +3075,7 @@ func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobRequest.ProtoReflect.Descriptor instead.
 func (*FinishJobRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{30}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FinishJobRequest) GetLease() *JobLease {
@@ -2742,7 +3114,7 @@ type FinishJobResponse struct {
 
 func (x *FinishJobResponse) Reset() {
 	*x = FinishJobResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +3126,7 @@ func (x *FinishJobResponse) String() string {
 func (*FinishJobResponse) ProtoMessage() {}
 
 func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[31]
+	mi := &file_cellshift_v1_work_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +3139,7 @@ func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobResponse.ProtoReflect.Descriptor instead.
 func (*FinishJobResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{31}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
 }
 
 type CheckCapacityRequest struct {
@@ -2780,7 +3152,7 @@ type CheckCapacityRequest struct {
 
 func (x *CheckCapacityRequest) Reset() {
 	*x = CheckCapacityRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +3164,7 @@ func (x *CheckCapacityRequest) String() string {
 func (*CheckCapacityRequest) ProtoMessage() {}
 
 func (x *CheckCapacityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[32]
+	mi := &file_cellshift_v1_work_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +3177,7 @@ func (x *CheckCapacityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCapacityRequest.ProtoReflect.Descriptor instead.
 func (*CheckCapacityRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{32}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CheckCapacityRequest) GetLease() *JobLease {
@@ -2831,7 +3203,7 @@ type CheckCapacityResponse struct {
 
 func (x *CheckCapacityResponse) Reset() {
 	*x = CheckCapacityResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +3215,7 @@ func (x *CheckCapacityResponse) String() string {
 func (*CheckCapacityResponse) ProtoMessage() {}
 
 func (x *CheckCapacityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[33]
+	mi := &file_cellshift_v1_work_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +3228,7 @@ func (x *CheckCapacityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCapacityResponse.ProtoReflect.Descriptor instead.
 func (*CheckCapacityResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{33}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CheckCapacityResponse) GetProblems() []*Problem {
@@ -2875,7 +3247,7 @@ type PrepareSequencesRequest struct {
 
 func (x *PrepareSequencesRequest) Reset() {
 	*x = PrepareSequencesRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3259,7 @@ func (x *PrepareSequencesRequest) String() string {
 func (*PrepareSequencesRequest) ProtoMessage() {}
 
 func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[34]
+	mi := &file_cellshift_v1_work_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3272,7 @@ func (x *PrepareSequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesRequest.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{34}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PrepareSequencesRequest) GetLease() *JobLease {
@@ -2918,7 +3290,7 @@ type PrepareSequencesResponse struct {
 
 func (x *PrepareSequencesResponse) Reset() {
 	*x = PrepareSequencesResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3302,7 @@ func (x *PrepareSequencesResponse) String() string {
 func (*PrepareSequencesResponse) ProtoMessage() {}
 
 func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[35]
+	mi := &file_cellshift_v1_work_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3315,7 @@ func (x *PrepareSequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareSequencesResponse.ProtoReflect.Descriptor instead.
 func (*PrepareSequencesResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{35}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{39}
 }
 
 type CheckLoginsRequest struct {
@@ -2955,7 +3327,7 @@ type CheckLoginsRequest struct {
 
 func (x *CheckLoginsRequest) Reset() {
 	*x = CheckLoginsRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3339,7 @@ func (x *CheckLoginsRequest) String() string {
 func (*CheckLoginsRequest) ProtoMessage() {}
 
 func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[36]
+	mi := &file_cellshift_v1_work_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3352,7 @@ func (x *CheckLoginsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsRequest.ProtoReflect.Descriptor instead.
 func (*CheckLoginsRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{36}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckLoginsRequest) GetLease() *JobLease {
@@ -3000,7 +3372,7 @@ type CheckLoginsResponse struct {
 
 func (x *CheckLoginsResponse) Reset() {
 	*x = CheckLoginsResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[37]
+	mi := &file_cellshift_v1_work_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3384,7 @@ func (x *CheckLoginsResponse) String() string {
 func (*CheckLoginsResponse) ProtoMessage() {}
 
 func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[37]
+	mi := &file_cellshift_v1_work_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3397,7 @@ func (x *CheckLoginsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoginsResponse.ProtoReflect.Descriptor instead.
 func (*CheckLoginsResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{37}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckLoginsResponse) GetFailure() string {
@@ -3048,7 +3420,7 @@ type PrepareCutoverRequest struct {
 
 func (x *PrepareCutoverRequest) Reset() {
 	*x = PrepareCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[38]
+	mi := &file_cellshift_v1_work_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3432,7 @@ func (x *PrepareCutoverRequest) String() string {
 func (*PrepareCutoverRequest) ProtoMessage() {}
 
 func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[38]
+	mi := &file_cellshift_v1_work_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3445,7 @@ func (x *PrepareCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverRequest.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{38}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PrepareCutoverRequest) GetLease() *JobLease {
@@ -3107,7 +3479,7 @@ type PrepareCutoverResponse struct {
 
 func (x *PrepareCutoverResponse) Reset() {
 	*x = PrepareCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[39]
+	mi := &file_cellshift_v1_work_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3491,7 @@ func (x *PrepareCutoverResponse) String() string {
 func (*PrepareCutoverResponse) ProtoMessage() {}
 
 func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[39]
+	mi := &file_cellshift_v1_work_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3504,7 @@ func (x *PrepareCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareCutoverResponse.ProtoReflect.Descriptor instead.
 func (*PrepareCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{39}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PrepareCutoverResponse) GetAttempt() int64 {
@@ -3155,7 +3527,7 @@ type DecideCutoverRequest struct {
 
 func (x *DecideCutoverRequest) Reset() {
 	*x = DecideCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[40]
+	mi := &file_cellshift_v1_work_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3539,7 @@ func (x *DecideCutoverRequest) String() string {
 func (*DecideCutoverRequest) ProtoMessage() {}
 
 func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[40]
+	mi := &file_cellshift_v1_work_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3552,7 @@ func (x *DecideCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverRequest.ProtoReflect.Descriptor instead.
 func (*DecideCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{40}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DecideCutoverRequest) GetLease() *JobLease {
@@ -3220,7 +3592,7 @@ type DecideCutoverResponse struct {
 
 func (x *DecideCutoverResponse) Reset() {
 	*x = DecideCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[41]
+	mi := &file_cellshift_v1_work_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3604,7 @@ func (x *DecideCutoverResponse) String() string {
 func (*DecideCutoverResponse) ProtoMessage() {}
 
 func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[41]
+	mi := &file_cellshift_v1_work_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3617,7 @@ func (x *DecideCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideCutoverResponse.ProtoReflect.Descriptor instead.
 func (*DecideCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{41}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DecideCutoverResponse) GetCommitted() bool {
@@ -3268,7 +3640,7 @@ type CompleteCutoverRequest struct {
 
 func (x *CompleteCutoverRequest) Reset() {
 	*x = CompleteCutoverRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[42]
+	mi := &file_cellshift_v1_work_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3652,7 @@ func (x *CompleteCutoverRequest) String() string {
 func (*CompleteCutoverRequest) ProtoMessage() {}
 
 func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[42]
+	mi := &file_cellshift_v1_work_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3665,7 @@ func (x *CompleteCutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverRequest.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{42}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CompleteCutoverRequest) GetLease() *JobLease {
@@ -3332,7 +3704,7 @@ type CompleteCutoverResponse struct {
 
 func (x *CompleteCutoverResponse) Reset() {
 	*x = CompleteCutoverResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[43]
+	mi := &file_cellshift_v1_work_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3716,7 @@ func (x *CompleteCutoverResponse) String() string {
 func (*CompleteCutoverResponse) ProtoMessage() {}
 
 func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[43]
+	mi := &file_cellshift_v1_work_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3729,7 @@ func (x *CompleteCutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCutoverResponse.ProtoReflect.Descriptor instead.
 func (*CompleteCutoverResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{43}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{47}
 }
 
 type FinishCopyAuditRequest struct {
@@ -3371,7 +3743,7 @@ type FinishCopyAuditRequest struct {
 
 func (x *FinishCopyAuditRequest) Reset() {
 	*x = FinishCopyAuditRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[44]
+	mi := &file_cellshift_v1_work_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3755,7 @@ func (x *FinishCopyAuditRequest) String() string {
 func (*FinishCopyAuditRequest) ProtoMessage() {}
 
 func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[44]
+	mi := &file_cellshift_v1_work_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3768,7 @@ func (x *FinishCopyAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditRequest.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{44}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FinishCopyAuditRequest) GetLease() *JobLease {
@@ -3421,7 +3793,7 @@ type FinishCopyAuditResponse struct {
 
 func (x *FinishCopyAuditResponse) Reset() {
 	*x = FinishCopyAuditResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[45]
+	mi := &file_cellshift_v1_work_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3805,7 @@ func (x *FinishCopyAuditResponse) String() string {
 func (*FinishCopyAuditResponse) ProtoMessage() {}
 
 func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[45]
+	mi := &file_cellshift_v1_work_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3818,7 @@ func (x *FinishCopyAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCopyAuditResponse.ProtoReflect.Descriptor instead.
 func (*FinishCopyAuditResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{45}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{49}
 }
 
 type ReportLostLedgerRequest struct {
@@ -3459,7 +3831,7 @@ type ReportLostLedgerRequest struct {
 
 func (x *ReportLostLedgerRequest) Reset() {
 	*x = ReportLostLedgerRequest{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[46]
+	mi := &file_cellshift_v1_work_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3843,7 @@ func (x *ReportLostLedgerRequest) String() string {
 func (*ReportLostLedgerRequest) ProtoMessage() {}
 
 func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[46]
+	mi := &file_cellshift_v1_work_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3856,7 @@ func (x *ReportLostLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{46}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReportLostLedgerRequest) GetLease() *JobLease {
@@ -3511,7 +3883,7 @@ type ReportLostLedgerResponse struct {
 
 func (x *ReportLostLedgerResponse) Reset() {
 	*x = ReportLostLedgerResponse{}
-	mi := &file_cellshift_v1_work_proto_msgTypes[47]
+	mi := &file_cellshift_v1_work_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3895,7 @@ func (x *ReportLostLedgerResponse) String() string {
 func (*ReportLostLedgerResponse) ProtoMessage() {}
 
 func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_v1_work_proto_msgTypes[47]
+	mi := &file_cellshift_v1_work_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3908,7 @@ func (x *ReportLostLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ReportLostLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{47}
+	return file_cellshift_v1_work_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReportLostLedgerResponse) GetIsAuditRunning() bool {
@@ -3577,7 +3949,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\acleanup\x18\n" +
 	" \x01(\v2\x15.cellshift.v1.CleanupH\x00R\acleanup\x124\n" +
 	"\bplanning\x18\v \x01(\v2\x16.cellshift.v1.PlanningH\x00R\bplanningB\b\n" +
-	"\x06action\"\xfa\x04\n" +
+	"\x06action\"\xe3\x06\n" +
 	"\vReplication\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12'\n" +
 	"\x0fcutover_allowed\x18\x02 \x01(\bR\x0ecutoverAllowed\x121\n" +
@@ -3590,10 +3962,15 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"copy_audit\x18\b \x01(\v2\x17.cellshift.v1.CopyAuditR\tcopyAudit\x126\n" +
 	"\tmax_pause\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x125\n" +
-	"\x17cancel_writers_after_ms\x182 \x01(\x03R\x14cancelWritersAfterMs\x12'\n" +
+	"\x17cancel_writers_after_ms\x182 \x01(\x03R\x14cancelWritersAfterMs\x12:\n" +
+	"\vtotal_pause\x183 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"totalPause\x12A\n" +
+	"\x0fmax_total_pause\x184 \x01(\v2\x19.google.protobuf.DurationR\rmaxTotalPause\x12E\n" +
+	"\x11max_back_pressure\x185 \x01(\v2\x19.google.protobuf.DurationR\x0fmaxBackPressure\x12'\n" +
 	"\x0fchecks_capacity\x18G \x01(\bR\x0echecksCapacity\x120\n" +
 	"\x14source_primary_hosts\x18Z \x03(\tR\x12sourcePrimaryHosts\x120\n" +
-	"\x14target_primary_hosts\x18[ \x03(\tR\x12targetPrimaryHosts\"\xbd\x03\n" +
+	"\x14target_primary_hosts\x18[ \x03(\tR\x12targetPrimaryHosts\x12!\n" +
+	"\fchecks_roles\x18\\ \x01(\bR\vchecksRoles\"\xbd\x03\n" +
 	"\tCopyAudit\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x122\n" +
@@ -3631,7 +4008,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x0emismatch_count\x18\x02 \x01(\x03R\rmismatchCount\x12\x1e\n" +
 	"\n" +
 	"mismatches\x18\x03 \x03(\tR\n" +
-	"mismatches\"\x89\t\n" +
+	"mismatches\"\x87\n" +
+	"\n" +
 	"\bProgress\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1e\n" +
 	"\n" +
@@ -3668,19 +4046,45 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"bottleneck\x12'\n" +
 	"\x0fbottleneck_cell\x18! \x01(\tR\x0ebottleneckCell\x12\x1b\n" +
 	"\tis_paused\x182 \x01(\bR\bisPaused\x12V\n" +
-	"\x10preserved_counts\x183 \x03(\v2+.cellshift.v1.Progress.PreservedCountsEntryR\x0fpreservedCounts\x1aB\n" +
+	"\x10preserved_counts\x183 \x03(\v2+.cellshift.v1.Progress.PreservedCountsEntryR\x0fpreservedCounts\x12'\n" +
+	"\x0ffailed_analyses\x18< \x03(\tR\x0efailedAnalyses\x12?\n" +
+	"\rback_pressure\x18F \x01(\v2\x1a.cellshift.v1.BackPressureR\fbackPressure\x12\x12\n" +
+	"\x04gate\x18G \x01(\tR\x04gate\x1aB\n" +
 	"\x14PreservedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"u\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"c\n" +
+	"\fBackPressure\x12\x16\n" +
+	"\x06tables\x18\x01 \x03(\tR\x06tables\x12 \n" +
+	"\frow_delay_ms\x18\x02 \x01(\x01R\n" +
+	"rowDelayMs\x12\x19\n" +
+	"\btotal_ms\x18\x03 \x01(\x03R\atotalMs\"\xd4\x01\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bblocking\x18\x01 \x01(\bR\bblocking\x12\x14\n" +
 	"\x05check\x18\x02 \x01(\tR\x05check\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"K\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\x12=\n" +
+	"\fdeclarations\x18\x05 \x03(\v2\x19.cellshift.v1.DeclarationR\fdeclarations\x12\x1e\n" +
+	"\n" +
+	"statements\x18\x06 \x03(\tR\n" +
+	"statements\"W\n" +
+	"\vDeclaration\x12\x18\n" +
+	"\asection\x18\x01 \x01(\tR\asection\x12\x14\n" +
+	"\x05entry\x18\x02 \x01(\tR\x05entry\x12\x18\n" +
+	"\acomment\x18\x03 \x01(\tR\acomment\"\x83\x01\n" +
 	"\tTableSize\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x92\x04\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x126\n" +
+	"\n" +
+	"tiled_load\x18\x04 \x01(\v2\x17.cellshift.v1.TiledLoadR\ttiledLoad\"\x8e\x02\n" +
+	"\tTiledLoad\x12\x1a\n" +
+	"\bsegments\x18\x01 \x01(\x05R\bsegments\x12*\n" +
+	"\x11tiles_per_segment\x18\x02 \x01(\x05R\x0ftilesPerSegment\x12\x1f\n" +
+	"\vspill_bytes\x18\x03 \x01(\x03R\n" +
+	"spillBytes\x12%\n" +
+	"\x0erandom_indexes\x18\x04 \x03(\tR\rrandomIndexes\x121\n" +
+	"\x15page_accesses_per_row\x18\x05 \x01(\x01R\x12pageAccessesPerRow\x12>\n" +
+	"\x1cdirect_page_accesses_per_row\x18\x06 \x01(\x01R\x18directPageAccessesPerRow\"\x92\x04\n" +
 	"\x04Plan\x121\n" +
 	"\bproblems\x18\x01 \x03(\v2\x15.cellshift.v1.ProblemR\bproblems\x12/\n" +
 	"\x06tables\x18\x02 \x03(\v2\x17.cellshift.v1.TableSizeR\x06tables\x12\x12\n" +
@@ -3730,20 +4134,25 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\bpause_ms\x18\a \x01(\x01R\apauseMs\"J\n" +
 	"\x10WatchJobsRequest\x12\x14\n" +
 	"\x05mover\x18\x01 \x01(\tR\x05mover\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xad\x01\n" +
+	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xea\x01\n" +
 	"\x11WatchJobsResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.cellshift.v1.JobR\x04jobs\x12!\n" +
 	"\ftenancy_file\x18\x02 \x01(\fR\vtenancyFile\x12N\n" +
-	"\x12global_replication\x18F \x01(\v2\x1f.cellshift.v1.GlobalReplicationR\x11globalReplication\"w\n" +
+	"\x12global_replication\x18F \x01(\v2\x1f.cellshift.v1.GlobalReplicationR\x11globalReplication\x12;\n" +
+	"\fprobed_cells\x18P \x03(\v2\x18.cellshift.v1.CellAccessR\vprobedCells\"w\n" +
 	"\x11GlobalReplication\x12,\n" +
 	"\x04home\x18\x01 \x01(\v2\x18.cellshift.v1.CellAccessR\x04home\x124\n" +
-	"\breplicas\x18\x02 \x03(\v2\x18.cellshift.v1.CellAccessR\breplicas\"\xc1\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2\x18.cellshift.v1.CellAccessR\breplicas\"\x85\x02\n" +
 	"\x10HeartbeatRequest\x12\x14\n" +
 	"\x05mover\x18\x01 \x01(\tR\x05mover\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\x122\n" +
 	"\bprogress\x18\x03 \x03(\v2\x16.cellshift.v1.ProgressR\bprogress\x12\x1a\n" +
 	"\bstopping\x18\x04 \x01(\bR\bstopping\x12%\n" +
-	"\x0eobserved_cells\x18\x1e \x03(\tR\robservedCells\"L\n" +
+	"\x0eobserved_cells\x18\x1e \x03(\tR\robservedCells\x12B\n" +
+	"\fconnectivity\x18P \x01(\v2\x1e.cellshift.v1.CellConnectivityR\fconnectivity\"h\n" +
+	"\x10CellConnectivity\x12+\n" +
+	"\x11unreachable_cells\x18\x01 \x03(\tR\x10unreachableCells\x12'\n" +
+	"\x0freachable_cells\x18\x02 \x03(\tR\x0ereachableCells\"L\n" +
 	"\x11HeartbeatResponse\x127\n" +
 	"\tlatencies\x18\x1e \x03(\v2\x19.cellshift.v1.CellLatencyR\tlatencies\"A\n" +
 	"\bJobLease\x12\x15\n" +
@@ -3874,7 +4283,7 @@ func file_cellshift_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_cellshift_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_cellshift_v1_work_proto_goTypes = []any{
 	(Phase)(0),                           // 0: cellshift.v1.Phase
 	(CollisionPolicy)(0),                 // 1: cellshift.v1.CollisionPolicy
@@ -3891,52 +4300,56 @@ var file_cellshift_v1_work_proto_goTypes = []any{
 	(*TableProgress)(nil),                // 12: cellshift.v1.TableProgress
 	(*Verification)(nil),                 // 13: cellshift.v1.Verification
 	(*Progress)(nil),                     // 14: cellshift.v1.Progress
-	(*Problem)(nil),                      // 15: cellshift.v1.Problem
-	(*TableSize)(nil),                    // 16: cellshift.v1.TableSize
-	(*Plan)(nil),                         // 17: cellshift.v1.Plan
-	(*Preparation)(nil),                  // 18: cellshift.v1.Preparation
-	(*SettingChange)(nil),                // 19: cellshift.v1.SettingChange
-	(*WalSettings)(nil),                  // 20: cellshift.v1.WalSettings
-	(*CutoverTimeline)(nil),              // 21: cellshift.v1.CutoverTimeline
-	(*WatchJobsRequest)(nil),             // 22: cellshift.v1.WatchJobsRequest
-	(*WatchJobsResponse)(nil),            // 23: cellshift.v1.WatchJobsResponse
-	(*GlobalReplication)(nil),            // 24: cellshift.v1.GlobalReplication
-	(*HeartbeatRequest)(nil),             // 25: cellshift.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),            // 26: cellshift.v1.HeartbeatResponse
-	(*JobLease)(nil),                     // 27: cellshift.v1.JobLease
-	(*SetPhaseRequest)(nil),              // 28: cellshift.v1.SetPhaseRequest
-	(*SetPhaseResponse)(nil),             // 29: cellshift.v1.SetPhaseResponse
-	(*HoldLongTransactionsRequest)(nil),  // 30: cellshift.v1.HoldLongTransactionsRequest
-	(*HoldLongTransactionsResponse)(nil), // 31: cellshift.v1.HoldLongTransactionsResponse
-	(*WarmTargetCacheRequest)(nil),       // 32: cellshift.v1.WarmTargetCacheRequest
-	(*WarmTargetCacheResponse)(nil),      // 33: cellshift.v1.WarmTargetCacheResponse
-	(*FinishJobRequest)(nil),             // 34: cellshift.v1.FinishJobRequest
-	(*FinishJobResponse)(nil),            // 35: cellshift.v1.FinishJobResponse
-	(*CheckCapacityRequest)(nil),         // 36: cellshift.v1.CheckCapacityRequest
-	(*CheckCapacityResponse)(nil),        // 37: cellshift.v1.CheckCapacityResponse
-	(*PrepareSequencesRequest)(nil),      // 38: cellshift.v1.PrepareSequencesRequest
-	(*PrepareSequencesResponse)(nil),     // 39: cellshift.v1.PrepareSequencesResponse
-	(*CheckLoginsRequest)(nil),           // 40: cellshift.v1.CheckLoginsRequest
-	(*CheckLoginsResponse)(nil),          // 41: cellshift.v1.CheckLoginsResponse
-	(*PrepareCutoverRequest)(nil),        // 42: cellshift.v1.PrepareCutoverRequest
-	(*PrepareCutoverResponse)(nil),       // 43: cellshift.v1.PrepareCutoverResponse
-	(*DecideCutoverRequest)(nil),         // 44: cellshift.v1.DecideCutoverRequest
-	(*DecideCutoverResponse)(nil),        // 45: cellshift.v1.DecideCutoverResponse
-	(*CompleteCutoverRequest)(nil),       // 46: cellshift.v1.CompleteCutoverRequest
-	(*CompleteCutoverResponse)(nil),      // 47: cellshift.v1.CompleteCutoverResponse
-	(*FinishCopyAuditRequest)(nil),       // 48: cellshift.v1.FinishCopyAuditRequest
-	(*FinishCopyAuditResponse)(nil),      // 49: cellshift.v1.FinishCopyAuditResponse
-	(*ReportLostLedgerRequest)(nil),      // 50: cellshift.v1.ReportLostLedgerRequest
-	(*ReportLostLedgerResponse)(nil),     // 51: cellshift.v1.ReportLostLedgerResponse
-	nil,                                  // 52: cellshift.v1.Progress.PreservedCountsEntry
-	(*timestamppb.Timestamp)(nil),        // 53: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),          // 54: google.protobuf.Duration
-	(*CellLatency)(nil),                  // 55: cellshift.v1.CellLatency
-	(*LongTransactionHold)(nil),          // 56: cellshift.v1.LongTransactionHold
-	(*CacheWarming)(nil),                 // 57: cellshift.v1.CacheWarming
+	(*BackPressure)(nil),                 // 15: cellshift.v1.BackPressure
+	(*Problem)(nil),                      // 16: cellshift.v1.Problem
+	(*Declaration)(nil),                  // 17: cellshift.v1.Declaration
+	(*TableSize)(nil),                    // 18: cellshift.v1.TableSize
+	(*TiledLoad)(nil),                    // 19: cellshift.v1.TiledLoad
+	(*Plan)(nil),                         // 20: cellshift.v1.Plan
+	(*Preparation)(nil),                  // 21: cellshift.v1.Preparation
+	(*SettingChange)(nil),                // 22: cellshift.v1.SettingChange
+	(*WalSettings)(nil),                  // 23: cellshift.v1.WalSettings
+	(*CutoverTimeline)(nil),              // 24: cellshift.v1.CutoverTimeline
+	(*WatchJobsRequest)(nil),             // 25: cellshift.v1.WatchJobsRequest
+	(*WatchJobsResponse)(nil),            // 26: cellshift.v1.WatchJobsResponse
+	(*GlobalReplication)(nil),            // 27: cellshift.v1.GlobalReplication
+	(*HeartbeatRequest)(nil),             // 28: cellshift.v1.HeartbeatRequest
+	(*CellConnectivity)(nil),             // 29: cellshift.v1.CellConnectivity
+	(*HeartbeatResponse)(nil),            // 30: cellshift.v1.HeartbeatResponse
+	(*JobLease)(nil),                     // 31: cellshift.v1.JobLease
+	(*SetPhaseRequest)(nil),              // 32: cellshift.v1.SetPhaseRequest
+	(*SetPhaseResponse)(nil),             // 33: cellshift.v1.SetPhaseResponse
+	(*HoldLongTransactionsRequest)(nil),  // 34: cellshift.v1.HoldLongTransactionsRequest
+	(*HoldLongTransactionsResponse)(nil), // 35: cellshift.v1.HoldLongTransactionsResponse
+	(*WarmTargetCacheRequest)(nil),       // 36: cellshift.v1.WarmTargetCacheRequest
+	(*WarmTargetCacheResponse)(nil),      // 37: cellshift.v1.WarmTargetCacheResponse
+	(*FinishJobRequest)(nil),             // 38: cellshift.v1.FinishJobRequest
+	(*FinishJobResponse)(nil),            // 39: cellshift.v1.FinishJobResponse
+	(*CheckCapacityRequest)(nil),         // 40: cellshift.v1.CheckCapacityRequest
+	(*CheckCapacityResponse)(nil),        // 41: cellshift.v1.CheckCapacityResponse
+	(*PrepareSequencesRequest)(nil),      // 42: cellshift.v1.PrepareSequencesRequest
+	(*PrepareSequencesResponse)(nil),     // 43: cellshift.v1.PrepareSequencesResponse
+	(*CheckLoginsRequest)(nil),           // 44: cellshift.v1.CheckLoginsRequest
+	(*CheckLoginsResponse)(nil),          // 45: cellshift.v1.CheckLoginsResponse
+	(*PrepareCutoverRequest)(nil),        // 46: cellshift.v1.PrepareCutoverRequest
+	(*PrepareCutoverResponse)(nil),       // 47: cellshift.v1.PrepareCutoverResponse
+	(*DecideCutoverRequest)(nil),         // 48: cellshift.v1.DecideCutoverRequest
+	(*DecideCutoverResponse)(nil),        // 49: cellshift.v1.DecideCutoverResponse
+	(*CompleteCutoverRequest)(nil),       // 50: cellshift.v1.CompleteCutoverRequest
+	(*CompleteCutoverResponse)(nil),      // 51: cellshift.v1.CompleteCutoverResponse
+	(*FinishCopyAuditRequest)(nil),       // 52: cellshift.v1.FinishCopyAuditRequest
+	(*FinishCopyAuditResponse)(nil),      // 53: cellshift.v1.FinishCopyAuditResponse
+	(*ReportLostLedgerRequest)(nil),      // 54: cellshift.v1.ReportLostLedgerRequest
+	(*ReportLostLedgerResponse)(nil),     // 55: cellshift.v1.ReportLostLedgerResponse
+	nil,                                  // 56: cellshift.v1.Progress.PreservedCountsEntry
+	(*timestamppb.Timestamp)(nil),        // 57: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),          // 58: google.protobuf.Duration
+	(*CellLatency)(nil),                  // 59: cellshift.v1.CellLatency
+	(*LongTransactionHold)(nil),          // 60: cellshift.v1.LongTransactionHold
+	(*CacheWarming)(nil),                 // 61: cellshift.v1.CacheWarming
 }
 var file_cellshift_v1_work_proto_depIdxs = []int32{
-	53, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
+	57, // 0: cellshift.v1.Limits.deadline:type_name -> google.protobuf.Timestamp
 	4,  // 1: cellshift.v1.Job.source:type_name -> cellshift.v1.CellAccess
 	4,  // 2: cellshift.v1.Job.target:type_name -> cellshift.v1.CellAccess
 	5,  // 3: cellshift.v1.Job.limits:type_name -> cellshift.v1.Limits
@@ -3946,81 +4359,89 @@ var file_cellshift_v1_work_proto_depIdxs = []int32{
 	0,  // 7: cellshift.v1.Replication.phase:type_name -> cellshift.v1.Phase
 	1,  // 8: cellshift.v1.Replication.on_collision:type_name -> cellshift.v1.CollisionPolicy
 	8,  // 9: cellshift.v1.Replication.copy_audit:type_name -> cellshift.v1.CopyAudit
-	54, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
-	2,  // 11: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
-	9,  // 12: cellshift.v1.CopyAudit.restoration:type_name -> cellshift.v1.Restoration
-	1,  // 13: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	13, // 14: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
-	12, // 15: cellshift.v1.Progress.tables:type_name -> cellshift.v1.TableProgress
-	3,  // 16: cellshift.v1.Progress.bottleneck:type_name -> cellshift.v1.Bottleneck
-	52, // 17: cellshift.v1.Progress.preserved_counts:type_name -> cellshift.v1.Progress.PreservedCountsEntry
-	15, // 18: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
-	16, // 19: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
-	18, // 20: cellshift.v1.Plan.preparation:type_name -> cellshift.v1.Preparation
-	19, // 21: cellshift.v1.Preparation.changes:type_name -> cellshift.v1.SettingChange
-	20, // 22: cellshift.v1.Preparation.current:type_name -> cellshift.v1.WalSettings
-	6,  // 23: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
-	24, // 24: cellshift.v1.WatchJobsResponse.global_replication:type_name -> cellshift.v1.GlobalReplication
-	4,  // 25: cellshift.v1.GlobalReplication.home:type_name -> cellshift.v1.CellAccess
-	4,  // 26: cellshift.v1.GlobalReplication.replicas:type_name -> cellshift.v1.CellAccess
-	14, // 27: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
-	55, // 28: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
-	27, // 29: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
-	0,  // 30: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
-	27, // 31: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
-	56, // 32: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
-	27, // 33: cellshift.v1.WarmTargetCacheRequest.lease:type_name -> cellshift.v1.JobLease
-	57, // 34: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
-	27, // 35: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
-	17, // 36: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
-	14, // 37: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
-	27, // 38: cellshift.v1.CheckCapacityRequest.lease:type_name -> cellshift.v1.JobLease
-	17, // 39: cellshift.v1.CheckCapacityRequest.plan:type_name -> cellshift.v1.Plan
-	15, // 40: cellshift.v1.CheckCapacityResponse.problems:type_name -> cellshift.v1.Problem
-	27, // 41: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
-	27, // 42: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
-	27, // 43: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	14, // 44: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
-	54, // 45: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
-	27, // 46: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	27, // 47: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
-	21, // 48: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
-	27, // 49: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
-	8,  // 50: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
-	27, // 51: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
-	22, // 52: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
-	25, // 53: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
-	28, // 54: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
-	34, // 55: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
-	36, // 56: cellshift.v1.WorkService.CheckCapacity:input_type -> cellshift.v1.CheckCapacityRequest
-	38, // 57: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
-	40, // 58: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
-	30, // 59: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
-	32, // 60: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
-	42, // 61: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
-	44, // 62: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
-	46, // 63: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
-	48, // 64: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
-	50, // 65: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
-	23, // 66: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
-	26, // 67: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
-	29, // 68: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
-	35, // 69: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
-	37, // 70: cellshift.v1.WorkService.CheckCapacity:output_type -> cellshift.v1.CheckCapacityResponse
-	39, // 71: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
-	41, // 72: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
-	31, // 73: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
-	33, // 74: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
-	43, // 75: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
-	45, // 76: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
-	47, // 77: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
-	49, // 78: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
-	51, // 79: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
-	66, // [66:80] is the sub-list for method output_type
-	52, // [52:66] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	58, // 10: cellshift.v1.Replication.max_pause:type_name -> google.protobuf.Duration
+	58, // 11: cellshift.v1.Replication.total_pause:type_name -> google.protobuf.Duration
+	58, // 12: cellshift.v1.Replication.max_total_pause:type_name -> google.protobuf.Duration
+	58, // 13: cellshift.v1.Replication.max_back_pressure:type_name -> google.protobuf.Duration
+	2,  // 14: cellshift.v1.CopyAudit.state:type_name -> cellshift.v1.CopyAuditState
+	9,  // 15: cellshift.v1.CopyAudit.restoration:type_name -> cellshift.v1.Restoration
+	1,  // 16: cellshift.v1.Planning.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	13, // 17: cellshift.v1.Progress.verification:type_name -> cellshift.v1.Verification
+	12, // 18: cellshift.v1.Progress.tables:type_name -> cellshift.v1.TableProgress
+	3,  // 19: cellshift.v1.Progress.bottleneck:type_name -> cellshift.v1.Bottleneck
+	56, // 20: cellshift.v1.Progress.preserved_counts:type_name -> cellshift.v1.Progress.PreservedCountsEntry
+	15, // 21: cellshift.v1.Progress.back_pressure:type_name -> cellshift.v1.BackPressure
+	17, // 22: cellshift.v1.Problem.declarations:type_name -> cellshift.v1.Declaration
+	19, // 23: cellshift.v1.TableSize.tiled_load:type_name -> cellshift.v1.TiledLoad
+	16, // 24: cellshift.v1.Plan.problems:type_name -> cellshift.v1.Problem
+	18, // 25: cellshift.v1.Plan.tables:type_name -> cellshift.v1.TableSize
+	21, // 26: cellshift.v1.Plan.preparation:type_name -> cellshift.v1.Preparation
+	22, // 27: cellshift.v1.Preparation.changes:type_name -> cellshift.v1.SettingChange
+	23, // 28: cellshift.v1.Preparation.current:type_name -> cellshift.v1.WalSettings
+	6,  // 29: cellshift.v1.WatchJobsResponse.jobs:type_name -> cellshift.v1.Job
+	27, // 30: cellshift.v1.WatchJobsResponse.global_replication:type_name -> cellshift.v1.GlobalReplication
+	4,  // 31: cellshift.v1.WatchJobsResponse.probed_cells:type_name -> cellshift.v1.CellAccess
+	4,  // 32: cellshift.v1.GlobalReplication.home:type_name -> cellshift.v1.CellAccess
+	4,  // 33: cellshift.v1.GlobalReplication.replicas:type_name -> cellshift.v1.CellAccess
+	14, // 34: cellshift.v1.HeartbeatRequest.progress:type_name -> cellshift.v1.Progress
+	29, // 35: cellshift.v1.HeartbeatRequest.connectivity:type_name -> cellshift.v1.CellConnectivity
+	59, // 36: cellshift.v1.HeartbeatResponse.latencies:type_name -> cellshift.v1.CellLatency
+	31, // 37: cellshift.v1.SetPhaseRequest.lease:type_name -> cellshift.v1.JobLease
+	0,  // 38: cellshift.v1.SetPhaseRequest.phase:type_name -> cellshift.v1.Phase
+	31, // 39: cellshift.v1.HoldLongTransactionsRequest.lease:type_name -> cellshift.v1.JobLease
+	60, // 40: cellshift.v1.HoldLongTransactionsRequest.hold:type_name -> cellshift.v1.LongTransactionHold
+	31, // 41: cellshift.v1.WarmTargetCacheRequest.lease:type_name -> cellshift.v1.JobLease
+	61, // 42: cellshift.v1.WarmTargetCacheRequest.warming:type_name -> cellshift.v1.CacheWarming
+	31, // 43: cellshift.v1.FinishJobRequest.lease:type_name -> cellshift.v1.JobLease
+	20, // 44: cellshift.v1.FinishJobRequest.plan:type_name -> cellshift.v1.Plan
+	14, // 45: cellshift.v1.FinishJobRequest.progress:type_name -> cellshift.v1.Progress
+	31, // 46: cellshift.v1.CheckCapacityRequest.lease:type_name -> cellshift.v1.JobLease
+	20, // 47: cellshift.v1.CheckCapacityRequest.plan:type_name -> cellshift.v1.Plan
+	16, // 48: cellshift.v1.CheckCapacityResponse.problems:type_name -> cellshift.v1.Problem
+	31, // 49: cellshift.v1.PrepareSequencesRequest.lease:type_name -> cellshift.v1.JobLease
+	31, // 50: cellshift.v1.CheckLoginsRequest.lease:type_name -> cellshift.v1.JobLease
+	31, // 51: cellshift.v1.PrepareCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	14, // 52: cellshift.v1.PrepareCutoverRequest.progress:type_name -> cellshift.v1.Progress
+	58, // 53: cellshift.v1.PrepareCutoverRequest.pause_timeout:type_name -> google.protobuf.Duration
+	31, // 54: cellshift.v1.DecideCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	31, // 55: cellshift.v1.CompleteCutoverRequest.lease:type_name -> cellshift.v1.JobLease
+	24, // 56: cellshift.v1.CompleteCutoverRequest.timeline:type_name -> cellshift.v1.CutoverTimeline
+	31, // 57: cellshift.v1.FinishCopyAuditRequest.lease:type_name -> cellshift.v1.JobLease
+	8,  // 58: cellshift.v1.FinishCopyAuditRequest.result:type_name -> cellshift.v1.CopyAudit
+	31, // 59: cellshift.v1.ReportLostLedgerRequest.lease:type_name -> cellshift.v1.JobLease
+	25, // 60: cellshift.v1.WorkService.WatchJobs:input_type -> cellshift.v1.WatchJobsRequest
+	28, // 61: cellshift.v1.WorkService.Heartbeat:input_type -> cellshift.v1.HeartbeatRequest
+	32, // 62: cellshift.v1.WorkService.SetPhase:input_type -> cellshift.v1.SetPhaseRequest
+	38, // 63: cellshift.v1.WorkService.FinishJob:input_type -> cellshift.v1.FinishJobRequest
+	40, // 64: cellshift.v1.WorkService.CheckCapacity:input_type -> cellshift.v1.CheckCapacityRequest
+	42, // 65: cellshift.v1.WorkService.PrepareSequences:input_type -> cellshift.v1.PrepareSequencesRequest
+	44, // 66: cellshift.v1.WorkService.CheckLogins:input_type -> cellshift.v1.CheckLoginsRequest
+	34, // 67: cellshift.v1.WorkService.HoldLongTransactions:input_type -> cellshift.v1.HoldLongTransactionsRequest
+	36, // 68: cellshift.v1.WorkService.WarmTargetCache:input_type -> cellshift.v1.WarmTargetCacheRequest
+	46, // 69: cellshift.v1.WorkService.PrepareCutover:input_type -> cellshift.v1.PrepareCutoverRequest
+	48, // 70: cellshift.v1.WorkService.DecideCutover:input_type -> cellshift.v1.DecideCutoverRequest
+	50, // 71: cellshift.v1.WorkService.CompleteCutover:input_type -> cellshift.v1.CompleteCutoverRequest
+	52, // 72: cellshift.v1.WorkService.FinishCopyAudit:input_type -> cellshift.v1.FinishCopyAuditRequest
+	54, // 73: cellshift.v1.WorkService.ReportLostLedger:input_type -> cellshift.v1.ReportLostLedgerRequest
+	26, // 74: cellshift.v1.WorkService.WatchJobs:output_type -> cellshift.v1.WatchJobsResponse
+	30, // 75: cellshift.v1.WorkService.Heartbeat:output_type -> cellshift.v1.HeartbeatResponse
+	33, // 76: cellshift.v1.WorkService.SetPhase:output_type -> cellshift.v1.SetPhaseResponse
+	39, // 77: cellshift.v1.WorkService.FinishJob:output_type -> cellshift.v1.FinishJobResponse
+	41, // 78: cellshift.v1.WorkService.CheckCapacity:output_type -> cellshift.v1.CheckCapacityResponse
+	43, // 79: cellshift.v1.WorkService.PrepareSequences:output_type -> cellshift.v1.PrepareSequencesResponse
+	45, // 80: cellshift.v1.WorkService.CheckLogins:output_type -> cellshift.v1.CheckLoginsResponse
+	35, // 81: cellshift.v1.WorkService.HoldLongTransactions:output_type -> cellshift.v1.HoldLongTransactionsResponse
+	37, // 82: cellshift.v1.WorkService.WarmTargetCache:output_type -> cellshift.v1.WarmTargetCacheResponse
+	47, // 83: cellshift.v1.WorkService.PrepareCutover:output_type -> cellshift.v1.PrepareCutoverResponse
+	49, // 84: cellshift.v1.WorkService.DecideCutover:output_type -> cellshift.v1.DecideCutoverResponse
+	51, // 85: cellshift.v1.WorkService.CompleteCutover:output_type -> cellshift.v1.CompleteCutoverResponse
+	53, // 86: cellshift.v1.WorkService.FinishCopyAudit:output_type -> cellshift.v1.FinishCopyAuditResponse
+	55, // 87: cellshift.v1.WorkService.ReportLostLedger:output_type -> cellshift.v1.ReportLostLedgerResponse
+	74, // [74:88] is the sub-list for method output_type
+	60, // [60:74] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_v1_work_proto_init() }
@@ -4040,7 +4461,7 @@ func file_cellshift_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_v1_work_proto_rawDesc), len(file_cellshift_v1_work_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   49,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

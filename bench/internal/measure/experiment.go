@@ -61,6 +61,9 @@ func Start(ctx context.Context, traffic *workload.Traffic, load Load) (_ *Experi
 	}
 	control, residents := load.Moving, load.Neighbours[TargetCell]
 	control.Tenants, control.Access, control.DSNs = []history.TenantID{load.ControlTenant}, residents.Access, residents.DSNs
+	if len(residents.Tenants) == 0 { // The target is empty.
+		control = residents
+	}
 	if err := experiment.measureControl(ctx, traffic, load, TargetCell, control); err != nil {
 		return nil, err
 	}
@@ -93,6 +96,11 @@ func (experiment *Experiment) measureControl(ctx context.Context, traffic *workl
 // ListGroups returns the clients that run during the moves, with the names that prefix their figures.
 func (experiment *Experiment) ListGroups() ([]*workload.Group, []string) {
 	return slices.Concat([]*workload.Group{experiment.Clients}, experiment.Neighbours[:]), []string{"", "source_neighbour_", "target_neighbour_"}
+}
+
+// WaitForSchedule returns when minimum has passed and no group has a backlog, or else after timeout. duration ends at the last sample with a backlog.
+func (experiment *Experiment) WaitForSchedule(ctx context.Context, minimum, timeout time.Duration) (duration time.Duration, isOnSchedule bool) {
+	return waitForBacklog(ctx, []scheduledClients{experiment.Clients, experiment.Neighbours[SourceCell], experiment.Neighbours[TargetCell]}, minimum, timeout)
 }
 
 // LogProgress logs each group's schedule delays and errors at every interval, until ctx ends.

@@ -3,8 +3,12 @@
 package measure
 
 import (
+	"cmp"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
@@ -17,6 +21,18 @@ type Figures map[string]float64
 // FormatFigure rounds value to two decimals.
 func FormatFigure(value float64) string {
 	return strconv.FormatFloat(math.Round(value*100)/100, 'f', -1, 64)
+}
+
+// FormatLargest lists the maxCount largest of values with their names, without those that round to 0.
+func FormatLargest(values map[string]float64, maxCount int) string {
+	names := slices.SortedFunc(maps.Keys(values), func(a, b string) int { return cmp.Or(cmp.Compare(values[b], values[a]), cmp.Compare(a, b)) })
+	var elements []string
+	for _, name := range names[:min(len(names), maxCount)] {
+		if value := FormatFigure(values[name]); value != "0" {
+			elements = append(elements, name+" "+value)
+		}
+	}
+	return strings.Join(elements, ", ")
 }
 
 // ToMilliseconds converts duration to the unit of latency figures.

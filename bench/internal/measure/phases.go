@@ -2,7 +2,7 @@ package measure
 
 import "github.com/cellshift/cellshift/internal/local/history"
 
-// addPhaseFigures reads the closed log, and adds the duration of each of Phases, and each group's p99 in it.
+// addPhaseFigures reads the closed log, and adds the duration of each of Phases, and each group's latencies in it.
 func (experiment *Experiment) addPhaseFigures(figures Figures) error {
 	if len(experiment.Phases) == 0 {
 		return nil
@@ -26,7 +26,9 @@ func (experiment *Experiment) addPhaseFigures(figures Figures) error {
 		figures[name+"_seconds"] = period.GetDuration().Seconds()
 		for index, group := range groups {
 			summary, prefix := statistics[name][group.Index].GetSummary(), name+"_"+prefixes[index]
-			figures[prefix+"write_p99_ms"], figures[prefix+"read_p99_ms"] = ToMilliseconds(summary.Writes.P99), ToMilliseconds(summary.Reads.P99)
+			for kind, latency := range map[string]history.Latency{prefix + "write": summary.Writes, prefix + "read": summary.Reads} {
+				figures[kind+"_p50_ms"], figures[kind+"_p99_ms"], figures[kind+"_max_ms"] = ToMilliseconds(latency.P50), ToMilliseconds(latency.P99), ToMilliseconds(latency.Max)
+			}
 		}
 	}
 	return err

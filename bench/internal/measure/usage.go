@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -147,21 +146,25 @@ func logUsage(cellName string, samples []usageSample) {
 
 // describeActivities returns the mean number of backends in the most frequent activities, other than idle ones.
 func describeActivities(samples []usageSample) string {
-	const maxActivityCount = 6
-	backendCounts := map[string]int{}
+	return FormatLargest(getMeanActivities(samples), 6)
+}
+
+func getMeanActivities(samples []usageSample) map[string]float64 {
+	means := map[string]float64{}
 	for _, sample := range samples {
 		for activity, count := range sample.backendCounts {
 			if activity != "idle" && activity != "cellshift idle" {
-				backendCounts[activity] += count
+				means[activity] += float64(count) / float64(len(samples))
 			}
 		}
 	}
-	activities := slices.SortedFunc(maps.Keys(backendCounts), func(a, b string) int { return backendCounts[b] - backendCounts[a] })
-	var means []string
-	for _, activity := range activities[:min(len(activities), maxActivityCount)] {
-		means = append(means, activity+" "+FormatFigure(float64(backendCounts[activity])/float64(len(samples))))
-	}
-	return strings.Join(means, ", ")
+	return means
+}
+
+// GetActivities returns the mean number of a cell's backends in each activity during period, other than idle ones.
+// The activities of Cellshift's own sessions begin with "cellshift ".
+func (monitor *Monitor) GetActivities(cell history.CellIndex, period Period) map[string]float64 {
+	return getMeanActivities(slices.DeleteFunc(slices.Clone(monitor.samples[cell]), func(sample usageSample) bool { return !period.Contains(sample.time) }))
 }
 
 // WriteCSV writes a row for each cell and second. Second 0 is origin.

@@ -24,13 +24,13 @@ import (
 
 const copyChunkRowCount = 50_000
 
-// Copier needs a superuser's DSNs, and a dataset with the option NativeReplication.
+// Copier needs a superuser's DSNs.
 type Copier struct {
 	Dataset        *workload.Dataset
 	Source, Target domain.DSN
 }
 
-// GetRowFilter returns the condition that selects the tenant's rows.
+// GetRowFilter returns the condition that selects the tenant's rows in a dataset with the option NativeReplication.
 func GetRowFilter(tableName string, tenant history.TenantID) string {
 	if tableName == "organizations" {
 		return "id = " + tenant.String()
@@ -95,7 +95,7 @@ func (copier Copier) planChunks(ctx context.Context, tenant history.TenantID) ([
 			}
 		}
 		for position := range chunkCount {
-			chunk := copyChunk{name, GetRowFilter(name, tenant)}
+			chunk := copyChunk{name, copier.Dataset.GetRowFilter(history.TableIndex(index), tenant)}
 			if position > 0 {
 				chunk.condition += " AND id >= " + formatKey(lowest+(highest-lowest)*position/chunkCount)
 			}

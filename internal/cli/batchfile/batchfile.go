@@ -2,6 +2,7 @@
 package batchfile
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -26,18 +27,20 @@ const MaxFileBytes = 16 << 20
 type column string
 
 const (
-	columnTenant      column = "tenant"
-	columnTarget      column = "to"
-	columnCutover     column = "cutover"
-	columnOnCollision column = "on_collision"
-	columnPriority    column = "priority"
-	columnNote        column = "note"
+	columnTenant       column = "tenant"
+	columnTarget       column = "to"
+	columnCutover      column = "cutover"
+	columnCutoverStart column = "cutover_start"
+	columnCutoverEnd   column = "cutover_end"
+	columnOnCollision  column = "on_collision"
+	columnPriority     column = "priority"
+	columnNote         column = "note"
 
 	delimiters = ",;\t|"
 )
 
 var (
-	knownColumns      = []column{columnTenant, columnTarget, columnCutover, columnOnCollision, columnPriority, columnNote}
+	knownColumns      = []column{columnTenant, columnTarget, columnCutover, columnCutoverStart, columnCutoverEnd, columnOnCollision, columnPriority, columnNote}
 	lineEndingPattern = regexp.MustCompile(`\r*\n|\r`)
 )
 
@@ -161,6 +164,9 @@ func parseRow(values []string, columns []column, defaults *cellshiftv1.MoveOptio
 	if request.GetTenant() == "" || request.GetTarget() == "" {
 		return nil, fmt.Errorf("row %q needs a value in the columns %s and %s", values, columnTenant, columnTarget)
 	}
+	if window := request.GetOptions().GetCutoverWindow(); window != nil && (window.GetStartTime() == nil || !window.GetEndTime().AsTime().After(window.GetStartTime().AsTime())) {
+		return nil, fmt.Errorf("row %q needs a %s, and a later %s", values, columnCutoverStart, columnCutoverEnd)
+	}
 	return request, nil
 }
 
@@ -175,6 +181,12 @@ func setValue(request *cellshiftv1.StartMoveRequest, name column, value string) 
 		request.Target = value
 	case columnCutover:
 		request.Options.Cutover, err = apijson.ParseEnum[cellshiftv1.CutoverMode](value)
+	case columnCutoverStart:
+		request.Options.CutoverWindow = cmp.Or(request.Options.GetCutoverWindow(), &cellshiftv1.CutoverWindow{})
+		request.Options.CutoverWindow.StartTime, err = ParseTime(value)
+	case columnCutoverEnd:
+		request.Options.CutoverWindow = cmp.Or(request.Options.GetCutoverWindow(), &cellshiftv1.CutoverWindow{})
+		request.Options.CutoverWindow.EndTime, err = ParseTime(value)
 	case columnOnCollision:
 		request.Options.OnCollision, err = apijson.ParseEnum[cellshiftv1.CollisionPolicy](value)
 	case columnPriority:

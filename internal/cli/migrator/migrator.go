@@ -2,6 +2,7 @@
 package migrator
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/url"
@@ -9,13 +10,18 @@ import (
 	"strings"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/domain"
 )
 
 // Environment is the caller's environment.
 type Environment struct {
 	variables []string
 	options   string
+	// user is the value of PGUSER.
+	user domain.RoleName
+	// roleOption precedes options.
+	roleOption string
 	// databaseURL is nil if DATABASE_URL is not set.
 	databaseURL *url.URL
 }
@@ -28,6 +34,8 @@ func ParseEnvironment(variables []string) (Environment, error) {
 		switch name, value, _ := strings.Cut(variable, "="); {
 		case name == "PGOPTIONS":
 			environment.options = value
+		case name == "PGUSER":
+			environment.user, environment.variables = domain.RoleName(value), append(environment.variables, variable)
 		case name == "DATABASE_URL" && value != "":
 			parsed, err := url.Parse(value)
 			if err != nil || parsed.Scheme == "" || parsed.Opaque != "" {
@@ -42,11 +50,23 @@ func ParseEnvironment(variables []string) (Environment, error) {
 	return environment, nil
 }
 
+// ExemptGuardedRoles lets the migrator use tenants' tables if it can log in as one of guardedRoles. Any other role keeps its default role,
+// if the environment names it. The caller's own options follow, and so can name another role.
+func (environment *Environment) ExemptGuardedRoles(guardedRoles []domain.RoleName) {
+	user := environment.user
+	if environment.databaseURL != nil {
+		user = cmp.Or(domain.RoleName(environment.databaseURL.User.Username()), user)
+	}
+	if slices.Contains(guardedRoles, user) || user == "" && len(guardedRoles) > 0 {
+		environment.roleOption = "-c role=none "
+	}
+}
+
 // ListVariables returns the environment for cell, which has one host. Of two equal names, the later one counts.
 func (environment Environment) ListVariables(cell *cellshiftv1.CellAddress, id fence.MigrationID) []string {
 	host, port, _ := net.SplitHostPort(cell.GetHosts()[0]) // The controller has joined them.
 	addOption := func(options string) string {
-		return strings.TrimSpace(options + " -c " + fence.MigrationSetting + "=" + string(id))
+		return strings.TrimSpace(environment.roleOption + options + " -c " + fence.MigrationSetting + "=" + string(id))
 	}
 	variables := slices.Concat(environment.variables, []string{
 		"CELLSHIFT_CELL=" + cell.GetName(), "CELLSHIFT_MIGRATION=" + string(id),

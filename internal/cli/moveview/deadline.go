@@ -32,3 +32,25 @@ func listDeadlineFields(move *cellshiftv1.Move) []field {
 func formatTime(timestamp *timestamppb.Timestamp) string {
 	return timestamp.AsTime().Local().Format("2006-01-02 15:04 MST")
 }
+
+// listPermissionFields returns what allows the cutover of a move that has not committed.
+func listPermissionFields(move *cellshiftv1.Move) (fields []field) {
+	if !isReplicating(move.GetPhase()) {
+		return nil
+	}
+	if window := move.GetOptions().GetCutoverWindow(); window != nil {
+		fields = append(fields, field{label: "window", value: FormatWindow(window)})
+	}
+	switch expireTime := move.GetCutoverRequestExpireTime(); {
+	case expireTime != nil:
+		fields = append(fields, field{label: "cutover", value: "requested until " + formatTime(expireTime)})
+	case move.GetCutoverRequested():
+		fields = append(fields, field{label: "cutover", value: "requested"})
+	}
+	return fields
+}
+
+// FormatWindow returns both times of window in the local zone.
+func FormatWindow(window *cellshiftv1.CutoverWindow) string {
+	return formatTime(window.GetStartTime()) + " to " + formatTime(window.GetEndTime())
+}

@@ -8,7 +8,7 @@ import (
 )
 
 // ConvertMove returns the object that `move status --json` prints: the fields of move, with
-// those of its progress at the top level. lag_ms and pause_ms are rounded up to integers,
+// those of its progress at the top level. lag_ms and the pauses are rounded up to integers,
 // for shell arithmetic; the attempts hold the exact timeline.
 func ConvertMove(move *cellshiftv1.Move) apijson.Object {
 	object := apijson.ConvertMessage(move.GetProgress())
@@ -20,6 +20,7 @@ func ConvertMove(move *cellshiftv1.Move) apijson.Object {
 	}
 	object["lag_ms"] = int64(math.Ceil(move.GetProgress().GetLagMs()))
 	object["pause_ms"] = int64(math.Ceil(move.GetPauseMs()))
+	object["total_pause_ms"] = int64(math.Ceil(move.GetTotalPauseMs()))
 	object["next_commands"] = append([]string{}, listNextCommands(move)...)
 	return object
 }

@@ -7,7 +7,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cli/apijson"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 const (
@@ -87,12 +87,31 @@ func listFields(move *cellshiftv1.Move) []field {
 	if owner := move.GetOwner(); owner != "" && (isUnsuccessful(move.GetPhase()) || isCommitted(move.GetPhase()) && owner != move.GetTarget()) {
 		fields = append(fields, field{label: "owner", value: owner})
 	}
+	if move.GetTotalPauseMs() > move.GetPauseMs() {
+		fields = append(fields, field{label: "total pause", value: textformat.FormatMilliseconds(move.GetTotalPauseMs()) + " in all attempts"})
+	}
+	if description := describeBackPressure(move.GetProgress().GetBackPressure()); description != "" {
+		fields = append(fields, field{label: "back-pressure", value: description})
+	}
+	fields = append(fields, listPermissionFields(move)...)
 	fields = append(fields, listDeadlineFields(move)...)
 	fields = append(fields, listAuditFields(move)...)
 	if move.GetWaitingFor() != "" {
 		fields = append(fields, field{label: "waiting for", value: move.GetWaitingFor()})
 	}
 	return fields
+}
+
+func describeBackPressure(backPressure *cellshiftv1.BackPressure) string {
+	total := textformat.FormatMilliseconds(float64(backPressure.GetTotalMs()))
+	switch {
+	case len(backPressure.GetTables()) > 0:
+		return fmt.Sprintf("%.4g ms per row of %s; %s so far", backPressure.GetRowDelayMs(), strings.Join(backPressure.GetTables(), ", "), total)
+	case backPressure.GetTotalMs() > 0:
+		return "for " + total + " in total"
+	default:
+		return ""
+	}
 }
 
 func listReplicationFields(move *cellshiftv1.Move) []field {
@@ -119,6 +138,9 @@ func listReplicationFields(move *cellshiftv1.Move) []field {
 	fields = append(fields, getVerifiedField(progress), field{label: "lag", value: lag}, field{label: "retained WAL", value: retainedWAL})
 	if progress.GetEtaSeconds() > 0 {
 		fields = append(fields, field{label: "time left", value: "about " + textformat.FormatSeconds(progress.GetEtaSeconds())})
+	}
+	if progress.GetGate() != "" {
+		fields = append(fields, field{label: "cutover gate", value: progress.GetGate()})
 	}
 	if attempts := move.GetAttempts(); len(attempts) > 0 && !attempts[len(attempts)-1].GetCommitted() {
 		last := attempts[len(attempts)-1]

@@ -41,7 +41,7 @@ func (s *Store) ReadBackup(ctx context.Context) (*authorityv1.Backup, error) {
 	backup.AuditEvents = readValues(ctx, s.AuditEvents, revision, &failures)
 	backup.EarlierMoves = readValues(ctx, s.EarlierMoves, revision, &failures)
 	backup.Tenancy = readValues(ctx, s.Tenancy.table, revision, &failures)[""]
-	backup.Ledger = readValues(ctx, s.Ledger.table, revision, &failures)[""]
+	backup.Ledger = readValues(ctx, s.IDAllocations.table, revision, &failures)[""]
 	backup.Settings = readValues(ctx, s.Settings.table, revision, &failures)[""]
 	backup.TypeOverrides = readValues(ctx, s.TypeOverrides.table, revision, &failures)[""]
 	return backup, errors.Join(failures...)
@@ -63,7 +63,7 @@ func readValues[M Record](ctx context.Context, table *Table[M], revision int64, 
 func (s *Store) WriteBackup(ctx context.Context, backup *authorityv1.Backup, originalTenants map[string]*authorityv1.Tenant) error {
 	if err := errors.Join(
 		s.Tenancy.Put(ctx, backup.GetTenancy()),
-		s.Ledger.Put(ctx, backup.GetLedger()),
+		s.IDAllocations.Put(ctx, backup.GetLedger()),
 		s.Settings.Put(ctx, backup.GetSettings()),
 		s.TypeOverrides.Put(ctx, backup.GetTypeOverrides()),
 		writeValues(ctx, s.AuditEvents, backup.GetAuditEvents(), nil),

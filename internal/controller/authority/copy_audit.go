@@ -255,7 +255,7 @@ func (t Tenant) FinishCopyAudit(lease *cellshiftv1.JobLease, result *cellshiftv1
 
 // ReportLostLedger restarts the audit of the job's target, once for each ledger of which the owner has lost commits.
 // A failed audit protects the copy already, and a waived one stays waived.
-func (t Tenant) ReportLostLedger(lease *cellshiftv1.JobLease, ledgerID string) (isAuditRunning bool, err error) {
+func (t Tenant) ReportLostLedger(lease *cellshiftv1.JobLease, checkpointID string) (isAuditRunning bool, err error) {
 	if err := t.CheckLease(lease); err != nil {
 		return false, err
 	}
@@ -264,8 +264,8 @@ func (t Tenant) ReportLostLedger(lease *cellshiftv1.JobLease, ledgerID string) (
 	if audit == nil || !IsReplication(t.Job) && !isPurge || audit.GetCell() != t.Job.GetTarget() {
 		return false, nil
 	}
-	if audit.GetLostLedgerId() != ledgerID && slices.Contains([]cellshiftv1.CopyAuditState{auditRunning, auditPassed, auditExplained}, audit.GetState()) {
-		audit.LostLedgerId = ledgerID
+	if audit.GetLostLedgerId() != checkpointID && slices.Contains([]cellshiftv1.CopyAuditState{auditRunning, auditPassed, auditExplained}, audit.GetState()) {
+		audit.LostLedgerId = checkpointID
 		if isPurge {
 			t.Job = nil // The purge waits for the audit's reverse job.
 		}

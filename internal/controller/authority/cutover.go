@@ -10,16 +10,6 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 )
 
-// IsCutoverAllowed reports whether the job may start an attempt.
-func (t Tenant) IsCutoverAllowed(isWindowOpen bool) bool {
-	move := t.GetMove()
-	if t.GetJob().GetKind() != authorityv1.JobKind_JOB_KIND_FORWARD || !IsBeforeFlip(move) {
-		return false
-	}
-	isAutomatic := move.GetOptions().GetCutover() != cellshiftv1.CutoverMode_CUTOVER_MODE_MANUAL
-	return move.GetCutoverRequested() || (isAutomatic && isWindowOpen)
-}
-
 // HoldLongTransactions adds hold to the tenant's route.
 func (t Tenant) HoldLongTransactions(lease *cellshiftv1.JobLease, hold *cellshiftv1.LongTransactionHold) error {
 	if err := t.CheckLease(lease); err != nil {
@@ -121,6 +111,17 @@ type Completion struct {
 	ReverseDuration time.Duration
 }
 
+// recoveryDuration is about the time by which the pause of an attempt without a mover exceeds the attempt's timeout.
+const recoveryDuration = 500 * time.Millisecond
+
+// getPauseMs returns an estimate if the mover has not reported the pause. That omits any further wait for a failed cell or quorum.
+func (completion Completion) getPauseMs(cutover *authorityv1.Cutover) float64 {
+	if completion.Timeline != nil {
+		return completion.Timeline.GetPauseMs()
+	}
+	return float64((cutover.GetPauseTimeout().AsDuration() + recoveryDuration).Milliseconds())
+}
+
 // CompleteCutover records that the decision on attempt is applied to the cells, and starts the
 // job that follows. It does nothing if the attempt is undecided or completed.
 func (t Tenant) CompleteCutover(attempt int64, completion Completion) {
@@ -131,6 +132,7 @@ func (t Tenant) CompleteCutover(attempt int64, completion Completion) {
 	t.Cutover, job.Failure = nil, ""
 	result := &cellshiftv1.CutoverAttempt{Attempt: attempt, Committed: t.IsCommitted(attempt), Timeline: completion.Timeline, Time: timestamppb.Now()}
 	move.Attempts = appendBounded(move.Attempts, result)
+	move.TotalPauseMs += completion.getPauseMs(cutover)
 	if !result.GetCommitted() {
 		result.Error, result.RolledBack = completion.Cause, cutover.GetDecision() == authorityv1.Decision_DECISION_ROLLBACK
 		if result.GetRolledBack() {

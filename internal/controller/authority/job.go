@@ -54,8 +54,8 @@ func (t Tenant) DequeueMove() {
 	t.setPhase(cellshiftv1.Phase_PHASE_PREFLIGHT)
 }
 
-// AdmitJob makes a job assignable. A non-empty isolatedCell replaces its target.
-func (t Tenant) AdmitJob(jobID, isolatedCell string) {
+// AcceptJob makes a job assignable. A non-empty isolatedCell replaces its target.
+func (t Tenant) AcceptJob(jobID, isolatedCell string) {
 	job := t.Job
 	if job.GetId() != jobID || !job.GetNeedsAdmission() {
 		return
@@ -64,7 +64,7 @@ func (t Tenant) AdmitJob(jobID, isolatedCell string) {
 		t.RejectJob(jobID, err.Error(), true)
 		return
 	}
-	job.NeedsAdmission, job.FailureCount, job.Failure = false, 0, ""
+	job.NeedsAdmission, job.ChecksRoles, job.FailureCount, job.Failure = false, true, 0, ""
 	if isolatedCell != "" {
 		job.Target, job.Isolated, t.Move.Target = isolatedCell, true, isolatedCell
 	}
@@ -225,6 +225,20 @@ func (t Tenant) PostponeRelease(jobID string) {
 	}
 }
 
+// PostponeAbort ends an aborting move without the cleanup of its target, so that the tenant can move elsewhere.
+// The reconciliation of that cell records its rows as a partial copy, which the next purge deletes.
+func (t Tenant) PostponeAbort() {
+	job := t.GetJob()
+	if job.GetKind() != authorityv1.JobKind_JOB_KIND_ABORT || t.Cutover != nil {
+		return
+	}
+	t.Job, t.AbandonedCells = nil, SetMembership(t.AbandonedCells, job.GetTarget(), true)
+	t.setPhase(getFinalPhase(job.GetAfterError()))
+	if t.findCopyAudit(job.GetTarget()).GetState() == auditInterrupted {
+		t.removeCopyAudit(job.GetTarget()) // A purge audits an earlier copy that has none.
+	}
+}
+
 // EndReverseJob replaces a reverse job with a cleanup that keeps the copy. cause is empty at its time limit.
 func (t Tenant) EndReverseJob(jobID, cause string) {
 	if t.Job.GetId() == jobID && t.Job.GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE {
@@ -251,6 +265,9 @@ func (t Tenant) RecordProgress(progress *cellshiftv1.Progress) {
 	case authorityv1.JobKind_JOB_KIND_FORWARD:
 		t.Move.Progress = proto.CloneOf(progress)
 		t.Move.Progress.Tables, t.Move.Progress.WaitingFor = nil, ""
+		if backPressure := t.Move.Progress.GetBackPressure(); backPressure != nil {
+			backPressure.Tables, backPressure.RowDelayMs = nil, 0
+		}
 	case authorityv1.JobKind_JOB_KIND_ABORT, authorityv1.JobKind_JOB_KIND_PURGE:
 		if t.Move.Progress == nil {
 			t.Move.Progress = &cellshiftv1.Progress{}

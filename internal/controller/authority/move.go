@@ -205,18 +205,6 @@ func (t Tenant) RequestVerification() error {
 	return nil
 }
 
-// RequestCutover allows the cutover, whatever the move's mode and the cutover windows.
-func (t Tenant) RequestCutover() error {
-	if t.GetMove().GetPhase() == cellshiftv1.Phase_PHASE_MOVED {
-		return nil
-	}
-	if err := t.checkRunning("cut over"); err != nil {
-		return err
-	}
-	t.Move.CutoverRequested = true
-	return nil
-}
-
 func (t Tenant) checkRunning(action string) error {
 	if err := t.checkBeforeFlip(action); err != nil {
 		return err

@@ -25,6 +25,9 @@ func ApplyDefaults(stored *cellshiftv1.Settings) *cellshiftv1.Settings {
 	if settings.GetMaxPause().AsDuration() == 0 {
 		settings.MaxPause = durationpb.New(domain.DefaultMaxPause)
 	}
+	if settings.GetCutoverHookTimeout().AsDuration() == 0 {
+		settings.CutoverHookTimeout = durationpb.New(time.Hour)
+	}
 	return settings
 }
 
@@ -33,12 +36,12 @@ func (s *Store) GetSettings() *cellshiftv1.Settings {
 	return ApplyDefaults(s.Settings.Get())
 }
 
-// LedgerStore implements idrange.Store.
-type LedgerStore struct{ Store *Store }
+// IDAllocationStore implements idrange.Store.
+type IDAllocationStore struct{ Store *Store }
 
 // Update replaces the ledger with the result of compute, by compare-and-swap.
-func (l LedgerStore) Update(ctx context.Context, compute func(current []byte) ([]byte, error)) error {
-	_, err := l.Store.Ledger.Update(ctx, func(ledger *authorityv1.Document) (err error) {
+func (l IDAllocationStore) Update(ctx context.Context, compute func(current []byte) ([]byte, error)) error {
+	_, err := l.Store.IDAllocations.Update(ctx, func(ledger *authorityv1.Document) (err error) {
 		ledger.Content, err = compute(bytes.Clone(ledger.GetContent()))
 		return err
 	})

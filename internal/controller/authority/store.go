@@ -48,40 +48,46 @@ type Backend struct {
 
 // Store gives access to the records. It is safe for concurrent use.
 type Store struct {
-	Tenants       *Table[*authorityv1.Tenant]
-	Cells         *Table[*authorityv1.Cell]
-	Movers        *Table[*authorityv1.Mover]
-	Routers       *Table[*authorityv1.Router]
-	Latencies     *Table[*authorityv1.LatencyReport]
-	MoverDrains   *Table[*authorityv1.MoverDrain]
-	TableProgress *Table[*authorityv1.TableProgressList]
-	Plans         *Table[*authorityv1.PlanJob]
-	PhaseEvents   *Table[*authorityv1.PhaseEvent]
-	Watermarks    *Table[*authorityv1.Watermark]
-	// AuditEvents and EarlierMoves are not mirrored. Their keys are in order of time.
-	AuditEvents  *Table[*cellshiftv1.AuditEvent]
-	EarlierMoves *Table[*cellshiftv1.Move]
-	// CellShares is not mirrored, because only a new coordinator reads it.
-	CellShares *Table[*authorityv1.CellShares]
+	Tenants   *Table[*authorityv1.Tenant]
+	Cells     *Table[*authorityv1.Cell]
+	Movers    *Table[*authorityv1.Mover]
+	Routers   *Table[*authorityv1.Router]
+	Latencies *Table[*authorityv1.LatencyReport]
+	// Controllers and ProcessReports are by the name of a controller, which rewrites the first periodically.
+	Controllers    *Table[*cellshiftv1.Process]
+	ProcessReports *Table[*authorityv1.ProcessReport]
+	MoverDrains    *Table[*authorityv1.MoverDrain]
+	TableProgress  *Table[*authorityv1.TableProgressList]
+	Plans          *Table[*authorityv1.PlanJob]
+	PhaseEvents    *Table[*authorityv1.PhaseEvent]
+	Watermarks     *Table[*authorityv1.Watermark]
+	// AuditEvents, EarlierMoves and EarlierTableProgress are not mirrored. Their keys are in order of time.
+	AuditEvents          *Table[*cellshiftv1.AuditEvent]
+	EarlierMoves         *Table[*cellshiftv1.Move]
+	EarlierTableProgress *Table[*authorityv1.TableProgressList]
+	// CellQuotas is not mirrored, because only a new coordinator reads it.
+	CellQuotas *Table[*authorityv1.CellShares]
 	// RemovedCells has an empty record for each name that `cell remove` has deleted. It is neither mirrored nor in a backup.
 	RemovedCells *Table[*authorityv1.Document]
 
-	Tenancy     Singleton[*authorityv1.Document]
-	Ledger      Singleton[*authorityv1.Document]
-	Settings    Singleton[*cellshiftv1.Settings]
-	Migration   Singleton[*authorityv1.Migration]
-	Coordinator Singleton[*authorityv1.Coordinator]
-	FleetStatus Singleton[*authorityv1.FleetStatus]
-	CommitMark  Singleton[*authorityv1.CommitMark]
-	// TypeOverrides only grows.
+	Tenancy       Singleton[*authorityv1.Document]
+	IDAllocations Singleton[*authorityv1.Document]
+	Settings      Singleton[*cellshiftv1.Settings]
+	Migration     Singleton[*authorityv1.Migration]
+	Coordinator   Singleton[*authorityv1.Coordinator]
+	FleetStatus   Singleton[*authorityv1.FleetStatus]
+	CommitMark    Singleton[*authorityv1.CommitMark]
+	// TypeOverrides are those of an earlier release, and no longer change.
 	TypeOverrides Singleton[*cellshiftv1.TypeOverrides]
 
 	backend  Backend
 	identity Singleton[*authorityv1.Identity]
 	mirrors  map[string]mirroredTable
 	// revision is the etcd revision that the mirror has reached.
-	revision     atomic.Int64
-	advanced     Signal
+	revision atomic.Int64
+	advanced Signal
+	// restored is closed when etcd has returned to an earlier revision.
+	restored     chan struct{}
 	availability atomic.Pointer[availability]
 	cancel       context.CancelFunc
 	workers      sync.WaitGroup
@@ -92,24 +98,27 @@ type availability struct{ first, last time.Time }
 
 // Open checks the format version and loads the mirror. It waits for a quorum until ctx ends.
 func Open(ctx context.Context, backend Backend) (*Store, error) {
-	s := &Store{backend: backend, mirrors: map[string]mirroredTable{}}
+	s := &Store{backend: backend, mirrors: map[string]mirroredTable{}, restored: make(chan struct{})}
 	s.Tenants = newMirroredTable[*authorityv1.Tenant](s, "tenant")
 	s.Tenants.getSideEffects = s.getTenantSideEffects
 	s.Cells = newMirroredTable[*authorityv1.Cell](s, "cell")
 	s.Movers = newMirroredTable[*authorityv1.Mover](s, "mover")
 	s.Routers = newMirroredTable[*authorityv1.Router](s, "router")
 	s.Latencies = newMirroredTable[*authorityv1.LatencyReport](s, "latency")
+	s.Controllers = newMirroredTable[*cellshiftv1.Process](s, "controller")
+	s.ProcessReports = newMirroredTable[*authorityv1.ProcessReport](s, "process-report")
 	s.MoverDrains = newMirroredTable[*authorityv1.MoverDrain](s, "mover-drain")
 	s.TableProgress = newMirroredTable[*authorityv1.TableProgressList](s, "table-progress")
 	s.Plans = newMirroredTable[*authorityv1.PlanJob](s, "plan")
 	s.PhaseEvents = newMirroredTable[*authorityv1.PhaseEvent](s, "phase-event")
 	s.Watermarks = newMirroredTable[*authorityv1.Watermark](s, "watermark")
 	s.AuditEvents = newTable[*cellshiftv1.AuditEvent](s, "audit-event")
+	s.EarlierTableProgress = newTable[*authorityv1.TableProgressList](s, "earlier-table-progress")
 	s.EarlierMoves = newTable[*cellshiftv1.Move](s, "earlier-move")
-	s.CellShares = newTable[*authorityv1.CellShares](s, "cell-shares")
+	s.CellQuotas = newTable[*authorityv1.CellShares](s, "cell-shares")
 	s.RemovedCells = newTable[*authorityv1.Document](s, "removed-cell")
 	s.Tenancy = newSingleton[*authorityv1.Document](s, "tenancy")
-	s.Ledger = newSingleton[*authorityv1.Document](s, "ledger")
+	s.IDAllocations = newSingleton[*authorityv1.Document](s, "ledger")
 	s.Settings = newSingleton[*cellshiftv1.Settings](s, "settings")
 	s.Migration = newSingleton[*authorityv1.Migration](s, "migration")
 	s.Coordinator = newSingleton[*authorityv1.Coordinator](s, "coordinator")
@@ -145,6 +154,9 @@ func (s *Store) Close() {
 	s.cancel()
 	s.workers.Wait()
 }
+
+// GetRestoreChannel returns a channel that is closed if etcd is restored from a snapshot. The store is unavailable from then on: open a new one.
+func (s *Store) GetRestoreChannel() <-chan struct{} { return s.restored }
 
 // GetID returns a value that differs between authorities, whose revisions are not comparable.
 func (s *Store) GetID() string {
@@ -193,12 +205,24 @@ func (s *Store) checkFormat(ctx context.Context) error {
 }
 
 func (s *Store) probeQuorum(ctx context.Context) {
-	start := time.Now()
-	err := s.tryRequest(ctx, firstTryTimeout, func(ctx context.Context) error {
-		_, err := s.backend.Client.Get(ctx, s.backend.Prefix, clientv3.WithCountOnly())
+	select {
+	case <-s.restored:
+		return
+	default:
+	}
+	start, mirroredRevision := time.Now(), s.revision.Load()
+	var response *clientv3.GetResponse
+	err := s.tryRequest(ctx, firstTryTimeout, func(ctx context.Context) (err error) {
+		response, err = s.backend.Client.Get(ctx, s.backend.Prefix, clientv3.WithCountOnly())
 		return err
 	})
 	if err != nil {
+		return
+	}
+	// The read is linearizable, so only a restore explains this. The watch would wait for a future revision.
+	if response.Header.GetRevision() < mirroredRevision {
+		s.availability.Store(&availability{})
+		close(s.restored)
 		return
 	}
 	next := &availability{first: s.availability.Load().first, last: start}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -101,6 +103,21 @@ func (t *Table[M]) ReadLast(ctx context.Context, count int) ([]M, error) {
 		records = append(records, entry.Value)
 	}
 	return records, nil
+}
+
+// ReadByID returns the last record whose key is a NewTimeKey of id. Its revision is 0 if there is none.
+func (t *Table[M]) ReadByID(ctx context.Context, id string) (Entry[M], error) {
+	response, err := t.store.getRange(ctx, t.prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
+	if err != nil {
+		return Entry[M]{}, err
+	}
+	for _, pair := range slices.Backward(response.Kvs) {
+		key := strings.TrimPrefix(string(pair.GetKey()), t.prefix)
+		if _, keyID, _ := strings.Cut(key, "-"); keyID == id {
+			return t.Read(ctx, key)
+		}
+	}
+	return Entry[M]{}, nil
 }
 
 // Trim deletes all but the count records with the greatest keys.
@@ -295,6 +312,9 @@ func (s Singleton[M]) Get() M { return s.table.Get("") }
 
 // GetEntry returns the mirrored record with its revision.
 func (s Singleton[M]) GetEntry() Entry[M] { return s.table.GetEntry("") }
+
+// GetChangeChannel returns a channel that the next change of the mirrored record closes.
+func (s Singleton[M]) GetChangeChannel() <-chan struct{} { return s.table.Changed.GetChannel() }
 
 // NewGuard returns a guard that holds while the record has revision.
 func (s Singleton[M]) NewGuard(revision int64) Guard { return s.table.NewGuard("", revision) }

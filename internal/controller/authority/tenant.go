@@ -53,7 +53,9 @@ func (s *Store) getTenantSideEffects(previous, next *authorityv1.Tenant) ([]clie
 	var writes []clientv3.Op
 	before, after := previous.GetMove(), next.GetMove()
 	if before != nil && before.GetId() != after.GetId() {
-		put, err := s.EarlierMoves.newPut(NewTimeKey(before.GetCreateTime().AsTime(), before.GetId()), before)
+		archived := proto.CloneOf(before)
+		archived.CopyAudits = previous.GetCopyAudits()
+		put, err := s.EarlierMoves.newPut(NewTimeKey(before.GetCreateTime().AsTime(), before.GetId()), archived)
 		if err != nil {
 			return nil, err
 		}

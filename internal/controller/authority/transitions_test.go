@@ -18,7 +18,7 @@ func getLease(tenant authority.Tenant) *cellshiftv1.JobLease {
 
 func assignJob(tenant authority.Tenant) {
 	tenant.DequeueMove()
-	tenant.AdmitJob(tenant.Job.GetId(), "")
+	tenant.AcceptJob(tenant.Job.GetId(), "")
 	tenant.AssignJob(tenant.Job, &authorityv1.MoverId{Name: "mover"}, nil)
 }
 
@@ -220,4 +220,22 @@ func checkInvariants(t *rapid.T, before, after authority.Tenant) {
 	if before.Job.GetKind() != after.Job.GetKind() && after.Job != nil && !authority.IsReplication(after.Job) {
 		require.Nil(t, after.Job.GetMover(), "a cleanup gets a new lease")
 	}
+}
+
+func TestExpiredRequestAllowsNoAttemptAndNoCommit(t *testing.T) {
+	t.Parallel()
+	tenant := newReadyTenant(t)
+	require.NoError(t, tenant.RequestCutover(time.Hour))
+	require.True(t, tenant.IsCutoverAllowed(false))
+	require.False(t, tenant.HasLostCutoverPermission(false))
+
+	require.NoError(t, tenant.RequestCutover(-time.Second))
+	require.False(t, tenant.IsCutoverAllowed(false))
+	require.True(t, tenant.HasLostCutoverPermission(false))
+	require.False(t, tenant.HasLostCutoverPermission(true), "an automatic move needs no request in a window")
+	tenant.Move.Options = &cellshiftv1.MoveOptions{Cutover: cellshiftv1.CutoverMode_CUTOVER_MODE_MANUAL}
+	require.True(t, tenant.HasLostCutoverPermission(true))
+
+	require.NoError(t, tenant.RequestCutover(0))
+	require.True(t, tenant.IsCutoverAllowed(false))
 }

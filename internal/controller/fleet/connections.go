@@ -37,8 +37,8 @@ func (m *monitor) sampleConnections(ctx context.Context, s session) error {
 	if err != nil {
 		return err
 	}
-	codeVersion, err := m.sampleCode(ctx, s)
-	summary := m.fleet.Shares.RecordUsage(domain.CellName(m.name), usage, codeVersion, start)
+	notice, err := m.sampleCode(ctx, s)
+	summary := m.fleet.Quotas.RecordUsage(domain.CellName(m.name), usage, int64(notice), start)
 	m.updateStatus(func(status *authorityv1.CellStatus) { status.Connections = summary })
 	return err
 }

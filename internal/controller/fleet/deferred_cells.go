@@ -9,8 +9,8 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 )
 
 // deferredCells are the cells of a lost authority that have restarted since its last confirmation, and so can have been restored.
@@ -25,7 +25,7 @@ type deferredCells struct {
 }
 
 // readDeferredRows returns the fence rows of the cell of s if it is a deferred cell, and otherwise nil.
-func (f *Fleet) readDeferredRows(ctx context.Context, s session) ([]fence.Status, error) {
+func (c *Connector) readDeferredRows(ctx context.Context, s session) ([]fence.Status, error) {
 	if isInstalled, err := hasFenceSchema(ctx, s); err != nil || !isInstalled {
 		return nil, err
 	}
@@ -33,42 +33,42 @@ func (f *Fleet) readDeferredRows(ctx context.Context, s session) ([]fence.Status
 		return nil, err
 	}
 	rows, err := fence.ListStatuses(ctx, s)
-	if err != nil || !slices.ContainsFunc(rows, func(row fence.Status) bool { return isOwning(row) && f.store.GetTenant(row.Tenant).GetEpoch() == 0 }) {
+	if err != nil || !slices.ContainsFunc(rows, func(row fence.Status) bool { return isOwning(row) && c.store.GetTenant(row.Tenant).GetEpoch() == 0 }) {
 		return nil, err
 	}
 	return rows, nil
 }
 
-func (f *Fleet) readDeferredRowsByName(ctx context.Context, name string) (rows []fence.Status, err error) {
-	record := f.store.Cells.Get(name)
+func (c *Connector) readDeferredRowsByName(ctx context.Context, name string) (rows []fence.Status, err error) {
+	record := c.store.Cells.Get(name)
 	if record.GetState() != authorityv1.CellState_CELL_STATE_ADDING {
 		return nil, nil
 	}
 	err = useRecord(ctx, name, record, func(s session) (err error) {
-		rows, err = f.readDeferredRows(ctx, s)
+		rows, err = c.readDeferredRows(ctx, s)
 		return err
 	})
 	return rows, err
 }
 
-func (f *Fleet) isDeferredCell(ctx context.Context, name string) (bool, error) {
-	rows, err := f.readDeferredRowsByName(ctx, name)
+func (c *Connector) isDeferredCell(ctx context.Context, name string) (bool, error) {
+	rows, err := c.readDeferredRowsByName(ctx, name)
 	return rows != nil, err
 }
 
 // readDeferredCells uses added for its own cell. An unreachable cell in the state ADDING counts as not registered.
-func (f *Fleet) readDeferredCells(ctx context.Context, added session) (deferredCells, error) {
+func (a *Admin) readDeferredCells(ctx context.Context, added session) (deferredCells, error) {
 	deferred := deferredCells{rows: map[string][]fence.Status{}}
 	isRegistered := map[domain.CellName]bool{"": true}
-	for name, entry := range f.store.Cells.List() {
+	for name, entry := range a.store.Cells.List() {
 		var rows []fence.Status
 		var err error
 		switch {
 		case entry.Value.GetState() != authorityv1.CellState_CELL_STATE_ADDING:
 		case name == added.name:
-			rows, err = f.readDeferredRows(ctx, added)
+			rows, err = a.cells.readDeferredRows(ctx, added)
 		default:
-			rows, err = f.readDeferredRowsByName(ctx, name)
+			rows, err = a.cells.readDeferredRowsByName(ctx, name)
 		}
 		if err != nil && (name == added.name || !errors.Is(err, ErrUnreachable)) {
 			return deferred, fmt.Errorf("read the fence of cell %s: %w", name, err)
@@ -87,7 +87,7 @@ func (f *Fleet) readDeferredCells(ctx context.Context, added session) (deferredC
 		}
 	}
 	if len(deferred.rows) > 0 {
-		knownCells, err := f.readKnownCells(ctx, added)
+		knownCells, err := a.cells.readKnownCells(ctx, added)
 		if err != nil {
 			return deferred, err
 		}
@@ -102,8 +102,8 @@ func (f *Fleet) readDeferredCells(ctx context.Context, added session) (deferredC
 }
 
 // adoptDeferredCells routes each tenant of the deferred cells to the one with the highest epoch, if the fleet is complete.
-func (f *Fleet) adoptDeferredCells(ctx context.Context, added session, isLastCell bool) (deferredCells, error) {
-	deferred, err := f.readDeferredCells(ctx, added)
+func (a *Admin) adoptDeferredCells(ctx context.Context, added session, isLastCell bool) (deferredCells, error) {
+	deferred, err := a.readDeferredCells(ctx, added)
 	deferred.isFleetComplete = isLastCell && len(deferred.missingOwners) == 0
 	if err != nil || !deferred.isFleetComplete || len(deferred.rows) == 0 {
 		return deferred, err
@@ -126,21 +126,21 @@ func (f *Fleet) adoptDeferredCells(ctx context.Context, added session, isLastCel
 	}
 	for name, rows := range rowsByCell {
 		latestRows := slices.DeleteFunc(slices.Clone(rows), func(row fence.Status) bool { return !isOwning(row) || row.Epoch < highestEpochs[row.Tenant] })
-		if err := f.adoptRows(ctx, name, latestRows); err != nil {
+		if err := a.reconciler.adoptRows(ctx, name, latestRows); err != nil {
 			return deferred, err
 		}
 	}
-	return deferred, f.store.Synchronize(ctx)
+	return deferred, a.store.Synchronize(ctx)
 }
 
 // setUpDeferredCells finishes `cell add` for the deferred cells other than addedName, if the fleet is complete.
-func (f *Fleet) setUpDeferredCells(ctx context.Context, deferred deferredCells, addedName string) error {
+func (a *Admin) setUpDeferredCells(ctx context.Context, deferred deferredCells, addedName string) error {
 	for _, name := range slices.Sorted(maps.Keys(deferred.rows)) {
 		if name == addedName || !deferred.isFleetComplete {
 			continue
 		}
-		record := f.store.Cells.Get(name)
-		if err := useRecord(ctx, name, record, func(s session) error { return f.setUpCell(ctx, s, GetSessionDSN(record)) }); err != nil {
+		record := a.store.Cells.Get(name)
+		if err := useRecord(ctx, name, record, func(s session) error { return a.setUpCell(ctx, s, GetSessionDSN(record)) }); err != nil {
 			return fmt.Errorf("set up cell %s (repeat `cellshift cell add` for it): %w", name, err)
 		}
 	}

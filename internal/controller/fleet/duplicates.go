@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/feature/idrange"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const maxListedDuplicates = 10
@@ -27,7 +27,7 @@ func isDuplicateOn(name string, tenant authority.Tenant) bool {
 }
 
 // checkUniqueKeys fails if the database of s has a root row with the key of another cell's tenant. It does not change that database.
-func (f *Fleet) checkUniqueKeys(ctx context.Context, s session, schema *tenancy.Schema, hasFence bool) error {
+func (r *Registrar) checkUniqueKeys(ctx context.Context, s session, schema *tenancy.Schema, hasFence bool) error {
 	keys, err := fence.ListRoots(ctx, s, schema)
 	if err != nil || len(keys) == 0 {
 		return err
@@ -42,13 +42,13 @@ func (f *Fleet) checkUniqueKeys(ctx context.Context, s session, schema *tenancy.
 			rows[status.Tenant] = status
 		}
 	}
-	f.DiscoverTenants(ctx)
-	if err := f.store.Synchronize(ctx); err != nil {
+	r.DiscoverTenants(ctx)
+	if err := r.store.Synchronize(ctx); err != nil {
 		return err
 	}
 	var duplicates []string
 	for _, key := range keys {
-		tenant := f.store.GetTenant(key)
+		tenant := r.store.GetTenant(key)
 		// A fence row that refuses writes, or is from before a move, marks a copy of a tenant that has moved.
 		row, isRegistered := rows[key]
 		if isDuplicateOn(s.name, tenant) && (!isRegistered || isOwning(row) && tenant.IsOtherCustomerPossible(s.name, int64(row.Epoch))) {
@@ -66,8 +66,8 @@ func (f *Fleet) checkUniqueKeys(ctx context.Context, s session, schema *tenancy.
 }
 
 // listPendingClaims returns the keys of cell name that confirmClaims has yet to check.
-func (f *Fleet) listPendingClaims(name string) (keys []domain.TenantKey) {
-	for _, tenant := range f.tenants.listTenants(f.tenants.pending) {
+func (r *Registrar) listPendingClaims(name string) (keys []domain.TenantKey) {
+	for _, tenant := range r.tenants.listTenants(r.tenants.pending) {
 		if tenant.GetCell() == name {
 			keys = append(keys, tenant.Key)
 		}
@@ -76,9 +76,9 @@ func (f *Fleet) listPendingClaims(name string) (keys []domain.TenantKey) {
 }
 
 // checkClaimsConfirmed fails if a new key of cell name has waited for its route for longer than one search can take.
-func (f *Fleet) checkClaimsConfirmed(name string) error {
-	keys := slices.DeleteFunc(f.listPendingClaims(name), func(key domain.TenantKey) bool {
-		return time.Since(f.store.Tenants.GetEntry(string(key)).ObserveTime) < discoveryTimeout
+func (r *Registrar) checkClaimsConfirmed(name string) error {
+	keys := slices.DeleteFunc(r.listPendingClaims(name), func(key domain.TenantKey) bool {
+		return time.Since(r.store.Tenants.GetEntry(string(key)).ObserveTime) < discoveryTimeout
 	})
 	if len(keys) == 0 {
 		return nil
@@ -88,12 +88,12 @@ func (f *Fleet) checkClaimsConfirmed(name string) error {
 
 // confirmClaims publishes the routes of keys, which the cell of s has claimed, or records them as duplicates. The mirror must have the claims.
 // While another cell cannot be searched, it only publishes the keys that no other cell can have generated.
-func (f *Fleet) confirmClaims(ctx context.Context, s session, schema *tenancy.Schema, keys []domain.TenantKey) error {
+func (r *Registrar) confirmClaims(ctx context.Context, s session, schema *tenancy.Schema, keys []domain.TenantKey) error {
 	if len(keys) == 0 {
 		return nil
 	}
 	failpoint.Reach("controller/before-confirm-claim")
-	otherCells, err := f.fenceKeysOnOtherCells(ctx, s.name, keys)
+	otherCells, err := r.fenceKeysOnOtherCells(ctx, s.name, keys)
 	if err != nil {
 		slog.Debug("cannot search a cell for the keys of new tenants; only generated keys are routed meanwhile", "error", err)
 		if keys, err = filterGeneratedKeys(ctx, s, schema, keys); err != nil {
@@ -108,19 +108,19 @@ func (f *Fleet) confirmClaims(ctx context.Context, s session, schema *tenancy.Sc
 		}
 	}
 	err = forEach(ctx, keys, func(ctx context.Context, key domain.TenantKey) error {
-		_, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+		_, err := r.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
 			tenant.ConfirmClaim(otherCells[key], slices.Contains(ownRoots, key))
 			return nil
 		})
 		return err
 	})
-	if err := errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+	if err := errors.Join(err, r.store.Synchronize(ctx)); err != nil {
 		return err
 	}
 	for _, key := range contested {
-		if owner := f.store.GetTenant(key).GetCell(); owner == s.name {
+		if owner := r.store.GetTenant(key).GetCell(); owner == s.name {
 			slog.Warn("a tenant key exists on two cells and is not routed", "tenant", key, "owner", owner, "cells", otherCells[key])
-		} else if err := f.transferClaim(ctx, s, schema, key); err != nil {
+		} else if err := r.transferClaim(ctx, s, schema, key); err != nil {
 			return err
 		}
 	}
@@ -128,14 +128,14 @@ func (f *Fleet) confirmClaims(ctx context.Context, s session, schema *tenancy.Sc
 }
 
 // transferClaim closes key on the cell of s, and opens it on the cell that has won its claim. The monitors would do that some seconds later.
-func (f *Fleet) transferClaim(ctx context.Context, s session, schema *tenancy.Schema, key domain.TenantKey) error {
-	if err := f.reconcileTenant(ctx, s, key); err != nil {
+func (r *Registrar) transferClaim(ctx context.Context, s session, schema *tenancy.Schema, key domain.TenantKey) error {
+	if err := r.reconciler.reconcileTenant(ctx, s, key); err != nil {
 		return err
 	}
-	if err := f.clearDuplicate(ctx, s, schema, f.store.GetTenant(key)); err != nil {
+	if err := r.clearDuplicate(ctx, s, schema, r.store.GetTenant(key)); err != nil {
 		return err
 	}
-	return f.useCell(ctx, f.store.GetTenant(key).GetCell(), func(owner session) error { return f.reconcileTenant(ctx, owner, key) })
+	return r.cells.useCell(ctx, r.store.GetTenant(key).GetCell(), func(owner session) error { return r.reconciler.reconcileTenant(ctx, owner, key) })
 }
 
 // filterGeneratedKeys returns those of keys that are UUIDs, or that the root table's sequence has issued from the cell's own share.
@@ -152,13 +152,13 @@ func filterGeneratedKeys(ctx context.Context, s session, schema *tenancy.Schema,
 
 // fenceKeysOnOtherCells makes the cells other than name refuse keys, and returns the cells of each root row that is not registered there.
 // If it fails, the result lacks a cell that does not answer, or that has a prepared sign-up.
-func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []domain.TenantKey) (map[domain.TenantKey][]string, error) {
+func (r *Registrar) fenceKeysOnOtherCells(ctx context.Context, name string, keys []domain.TenantKey) (map[domain.TenantKey][]string, error) {
 	var others []string
 	var failures []error
-	for other := range f.listDSNs() {
+	for other := range r.cells.listDSNs() {
 		switch {
 		case string(other) == name:
-		case f.IsUnreachable(string(other)):
+		case r.cells.IsUnreachable(string(other)):
 			failures = append(failures, fmt.Errorf("cell %s is %w", other, ErrUnreachable))
 		default:
 			others = append(others, string(other))
@@ -169,12 +169,12 @@ func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []d
 	var mutex sync.Mutex
 	cells := map[domain.TenantKey][]string{}
 	err := forEach(ctx, others, func(ctx context.Context, other string) error {
-		err := f.useCell(ctx, other, func(s session) error {
-			schema, err := f.getSchema(ctx, s)
+		err := r.cells.useCell(ctx, other, func(s session) error {
+			schema, err := r.installer.getSchema(ctx, s)
 			if err != nil {
 				return err
 			}
-			if err := f.insertFenceRows(ctx, s, keys); err != nil {
+			if err := r.insertFenceRows(ctx, s, keys); err != nil {
 				return err
 			}
 			if err := fence.WaitForSignUps(ctx, s.Conn); err != nil {
@@ -182,7 +182,7 @@ func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []d
 			}
 			roots, err := fence.ListUnexpectedRoots(ctx, s, schema)
 			if err == nil && slices.ContainsFunc(roots, func(root domain.TenantKey) bool { return slices.Contains(keys, root) }) {
-				err = f.insertFenceRows(ctx, s, keys) // The first registration can have missed the root row, whose children need the fence.
+				err = r.insertFenceRows(ctx, s, keys) // The first registration can have missed the root row, whose children need the fence.
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -200,10 +200,10 @@ func (f *Fleet) fenceKeysOnOtherCells(ctx context.Context, name string, keys []d
 }
 
 // clearDuplicates routes a tenant again once its second root row is gone. roots is the result of fence.ListUnexpectedRoots.
-func (f *Fleet) clearDuplicates(ctx context.Context, s session, schema *tenancy.Schema, roots []domain.TenantKey) error {
-	for _, tenant := range f.ListDuplicateTenants() {
+func (r *Registrar) clearDuplicates(ctx context.Context, s session, schema *tenancy.Schema, roots []domain.TenantKey) error {
+	for _, tenant := range r.tenants.ListDuplicateTenants() {
 		if slices.Contains(tenant.GetDuplicateCells(), s.name) && !slices.Contains(roots, tenant.Key) {
-			if err := f.clearDuplicate(ctx, s, schema, tenant); err != nil {
+			if err := r.clearDuplicate(ctx, s, schema, tenant); err != nil {
 				return err
 			}
 		}
@@ -212,7 +212,7 @@ func (f *Fleet) clearDuplicates(ctx context.Context, s session, schema *tenancy.
 }
 
 // clearDuplicate does nothing unless the cell of s refuses the tenant's key, and has no root row with it.
-func (f *Fleet) clearDuplicate(ctx context.Context, s session, schema *tenancy.Schema, tenant authority.Tenant) error {
+func (r *Registrar) clearDuplicate(ctx context.Context, s session, schema *tenancy.Schema, tenant authority.Tenant) error {
 	if err := fence.Register(ctx, s.Conn, []fence.Status{newFenceRow(s.name, tenant)}); err != nil {
 		return err
 	}
@@ -228,7 +228,7 @@ func (f *Fleet) clearDuplicate(ctx context.Context, s session, schema *tenancy.S
 	if hasRow, err := hasRootRow(ctx, s, schema, tenant.Key); err != nil || hasRow {
 		return err
 	}
-	_, err = f.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error {
+	_, err = r.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error {
 		tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, s.name, false)
 		return nil
 	})

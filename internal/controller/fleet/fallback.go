@@ -5,9 +5,9 @@ import (
 	"errors"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 )
 
 // HasFailedActivation reports whether an attempt is committed and its recovery has failed.
@@ -24,9 +24,9 @@ func isImportLost(activationError error) bool {
 // can never activate: a standby that had missed the final round was promoted there. The source's
 // copy is complete, because no job runs before the attempt is completed. It is an operator's decision,
 // because the target's deposed primary may hold later writes. It does nothing if the target can be activated.
-func (f *Fleet) ReturnToSource(ctx context.Context, stalled authority.Tenant) error {
+func (r *Recovery) ReturnToSource(ctx context.Context, stalled authority.Tenant) error {
 	job, cutover := stalled.GetJob(), stalled.GetCutover()
-	tenant, err := f.store.UpdateTenant(ctx, stalled.Key, func(tenant authority.Tenant) error {
+	tenant, err := r.store.UpdateTenant(ctx, stalled.Key, func(tenant authority.Tenant) error {
 		if tenant.GetCutover().GetAttempt() != cutover.GetAttempt() {
 			return authority.NewError(authority.ErrInvalidState, "the cutover of tenant %q has just been completed: see `cellshift move status`", tenant.Key)
 		}
@@ -38,9 +38,9 @@ func (f *Fleet) ReturnToSource(ctx context.Context, stalled authority.Tenant) er
 	}
 	lease := fence.Lease{Tenant: tenant.Key, Epoch: domain.Epoch(job.GetEpoch()), Generation: domain.Generation(tenant.GetGeneration())}
 	attempt, isLost := domain.Attempt(cutover.GetAttempt()), false
-	if err := f.useCell(ctx, job.GetTarget(), func(target session) error {
+	if err := r.cells.useCell(ctx, job.GetTarget(), func(target session) error {
 		err := fence.Activate(ctx, target.Conn, lease.Tenant, lease.Epoch, attempt, cutover.GetReverse())
-		isLost = isImportLost(err) || errors.Is(err, fence.ErrVoid)
+		isLost = isImportLost(err) || errors.Is(err, fence.ErrAttemptAborted)
 		if !isLost {
 			return err
 		}
@@ -48,7 +48,7 @@ func (f *Fleet) ReturnToSource(ctx context.Context, stalled authority.Tenant) er
 	}); err != nil || !isLost {
 		return err
 	}
-	tenant, err = f.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error {
+	tenant, err = r.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error {
 		if tenant.GetCutover().GetAttempt() == cutover.GetAttempt() {
 			tenant.RollBackCutover(cutover.GetAttempt())
 			tenant.DropJob("cell " + job.GetTarget() + " lost the final round in a failover, so the tenant was returned to cell " + job.GetSource())
@@ -61,7 +61,7 @@ func (f *Fleet) ReturnToSource(ctx context.Context, stalled authority.Tenant) er
 		return err
 	}
 	// After a crash here, the reconciliation reinstates the source.
-	return f.useCell(ctx, job.GetSource(), func(source session) error {
+	return r.cells.useCell(ctx, job.GetSource(), func(source session) error {
 		return fence.Reinstate(ctx, source.Conn, lease.Tenant, lease.Epoch, attempt)
 	})
 }

@@ -1,223 +1,45 @@
-// Package fleet is the controller's access to the cells. It installs the fence, registers
-// tenants, applies cutover decisions, and reconciles each cell's fence rows with the routes.
-//
-// Any controller can run any of it, at any time and with any delay: each change to a
-// cell is a compare-and-swap whose expected values come from a linearizable read.
 package fleet
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"sync"
-	"sync/atomic"
 
-	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
-	"github.com/cellshift/cellshift/internal/catalog"
 	"github.com/cellshift/cellshift/internal/controller/authority"
-	"github.com/cellshift/cellshift/internal/controller/shares"
-	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/controller/connquota"
 )
 
-// cellConcurrency bounds the cells on which one bulk operation works at a time.
-const cellConcurrency = 8
-
-// ErrUnreachable means that no host of a cell accepts connections as a primary.
-var ErrUnreachable = errors.New("unreachable")
-
-// Fleet is safe for concurrent use.
+// Fleet holds the parts of the package, all of which are safe for concurrent use.
 type Fleet struct {
-	// Shares divides the connections that the monitors find available.
-	Shares *shares.Service
+	Tenants    *TenantIndex
+	Cells      *Connector
+	Installer  *Installer
+	Reconciler *Reconciler
+	Registrar  *Registrar
+	Recovery   *Recovery
+	Inspector  *Inspector
+	Admin      *Admin
+	// Quotas divides the connections that the monitors find available.
+	Quotas *connquota.Service
 
 	store *authority.Store
-	// bulkSlots limits the monitors that copy every tenant's key, and lookupSlots the lookups of unknown keys.
-	bulkSlots, lookupSlots *semaphore.Weighted
-	tenants                *tenantIndex
-
-	installations catalog.Caches[string, installation]
-	// standingSessions maps the name of a cell to its standingSession.
-	standingSessions sync.Map
-	// ownerTimeouts maps the name of a cell to the time.Time at which it has last failed to answer useOwner.
-	ownerTimeouts sync.Map
-	globalHome    atomic.Pointer[parsedHome]
-	// hasTriggerWrites is true if a monitor has seen unresolved writes since runTriggerWriteLoop last compared them.
-	hasTriggerWrites atomic.Bool
-	typeSamples      typeSamples
-
-	mutex     sync.Mutex
-	estimates map[string]cachedEstimates
+	// bulkSlots limits the monitors that copy every tenant's key.
+	bulkSlots *semaphore.Weighted
+	// codeContents maps the name of a cell to the cellcode.Content of its last analysis.
+	codeContents sync.Map
+	// connectionChanged is notified when a monitor loses or regains its session.
+	connectionChanged authority.Signal
 }
 
 // New returns a Fleet for the cells of store.
 func New(store *authority.Store) *Fleet {
-	return &Fleet{
-		Shares: shares.NewService(store),
-		store:  store, bulkSlots: semaphore.NewWeighted(cellConcurrency), lookupSlots: semaphore.NewWeighted(cellConcurrency),
-		tenants: newTenantIndex(store), estimates: map[string]cachedEstimates{},
-	}
-}
-
-// session is an administrator's connection to the primary of a registered cell.
-type session struct {
-	*pgx.Conn
-	name string
-}
-
-// GetReadyCell returns the mirrored record of a cell that can take part in a move.
-func (f *Fleet) GetReadyCell(name string) (*authorityv1.Cell, error) {
-	record := f.store.Cells.Get(name)
-	if record == nil {
-		return nil, newCellNotFoundError(name)
-	}
-	if record.GetState() != authorityv1.CellState_CELL_STATE_READY {
-		return nil, authority.NewError(authority.ErrInvalidState, "cell %s is being added or removed: finish `cellshift cell add` or `cellshift cell remove`", name)
-	}
-	return record, nil
-}
-
-// CheckAcceptsTenants fails unless the cell is ready and not draining.
-func (f *Fleet) CheckAcceptsTenants(name string) error {
-	record, err := f.GetReadyCell(name)
-	if record.GetDraining() {
-		return authority.NewError(authority.ErrInvalidState, "cell %s is draining and accepts no tenants until `cellshift cell drain %[1]s --cancel`", name)
-	}
-	return err
-}
-
-func newCellNotFoundError(name string) error {
-	return authority.NewError(authority.ErrNotFound, "cell %q is not registered: see `cellshift cell list`", name)
-}
-
-// IsUnreachable reports whether the coordinator's last connection to a cell has failed.
-func (f *Fleet) IsUnreachable(name string) bool {
-	status := f.store.FleetStatus.Get().GetCells()[name]
-	return status != nil && !status.GetReachable()
-}
-
-func (f *Fleet) useCell(ctx context.Context, name string, work func(session) error) error {
-	record := f.store.Cells.Get(name)
-	if record == nil {
-		return newCellNotFoundError(name)
-	}
-	s, err := f.openCellSession(ctx, name, GetSessionDSN(record))
-	if pg.HasCode(err, pgerrcode.TooManyConnections) {
-		return f.useStandingSession(ctx, name, err, work)
-	} else if err != nil {
-		return err
-	}
-	return runAndClose(s, work)
-}
-
-// useRecord is useCell for a record that may not be the stored one.
-func useRecord(ctx context.Context, name string, record *authorityv1.Cell, work func(session) error) error {
-	s, err := openSession(ctx, name, GetSessionDSN(record))
-	if err != nil {
-		return err
-	}
-	return runAndClose(s, func(s session) error {
-		if err := checkNotOtherCell(ctx, s, record); err != nil {
-			return err
-		}
-		return work(s)
-	})
-}
-
-func runAndClose(s session, work func(session) error) error {
-	defer pg.Close(s.Conn)
-	if err := work(s); err != nil {
-		return fmt.Errorf("cell %s: %w", s.name, err)
-	}
-	return nil
-}
-
-// useReadyCells runs work on every ready cell, and joins the errors.
-func (f *Fleet) useReadyCells(ctx context.Context, work func(session) error) error {
-	var group errgroup.Group
-	group.SetLimit(cellConcurrency)
-	cells := f.listDSNs()
-	failures := make(chan error, len(cells))
-	for name := range cells {
-		group.Go(func() error {
-			failures <- f.useCell(ctx, string(name), work)
-			return nil
-		})
-	}
-	err := group.Wait()
-	for range cells {
-		err = errors.Join(err, <-failures)
-	}
-	return err
-}
-
-// listDSNs returns the DSN of every ready cell.
-func (f *Fleet) listDSNs() map[domain.CellName]domain.DSN {
-	cells := map[domain.CellName]domain.DSN{}
-	for name, entry := range f.store.Cells.List() {
-		if entry.Value.GetState() == authorityv1.CellState_CELL_STATE_READY {
-			cells[domain.CellName(name)] = GetSessionDSN(entry.Value)
-		}
-	}
-	return cells
-}
-
-// openSession tries all hosts of dsn at once, so that a deposed primary that hangs does not delay it.
-func openSession(ctx context.Context, name string, dsn domain.DSN, adjustments ...func(*pgconn.Config)) (session, error) {
-	config, err := pg.ParseConfig(dsn)
-	if err != nil {
-		return session{}, authority.NewError(authority.ErrInvalidArgument, "cell %s: %w", name, err)
-	}
-	for _, adjust := range adjustments {
-		adjust(&config.Config)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	_, hostConfigs := pg.SplitHosts(config)
-	connections, failures := make(chan *pgx.Conn), make(chan error, len(hostConfigs))
-	for _, hostConfig := range hostConfigs {
-		go func() {
-			conn, err := pg.ConnectConfig(ctx, hostConfig)
-			if err != nil {
-				failures <- err
-				return
-			}
-			select {
-			case connections <- conn:
-			case <-ctx.Done():
-				pg.Close(conn)
-				failures <- ctx.Err()
-			}
-		}()
-	}
-	for range hostConfigs {
-		select {
-		case conn := <-connections:
-			return session{Conn: conn, name: name}, nil
-		case failure := <-failures:
-			err = errors.Join(err, failure)
-		}
-	}
-	return session{}, fmt.Errorf("cell %s is %w: %w", name, ErrUnreachable, err)
-}
-
-// forEach runs work concurrently on every element, and returns the first error.
-func forEach[Element any](ctx context.Context, elements []Element, work func(context.Context, Element) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(authority.WriteConcurrency)
-	for _, element := range elements {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return work(ctx, element)
-		})
-	}
-	return group.Wait()
+	f := &Fleet{Tenants: newTenantIndex(store), Quotas: connquota.NewService(store), store: store, bulkSlots: semaphore.NewWeighted(cellConcurrency)}
+	f.Cells = &Connector{store: store, tenants: f.Tenants}
+	f.Installer = &Installer{store: store, cells: f.Cells, quotas: f.Quotas}
+	f.Reconciler = &Reconciler{store: store, tenants: f.Tenants, cells: f.Cells, installer: f.Installer}
+	f.Registrar = &Registrar{store: store, tenants: f.Tenants, cells: f.Cells, installer: f.Installer, reconciler: f.Reconciler, lookupSlots: semaphore.NewWeighted(cellConcurrency)}
+	f.Recovery = &Recovery{store: store, tenants: f.Tenants, cells: f.Cells, installer: f.Installer, reconciler: f.Reconciler}
+	f.Inspector = &Inspector{store: store, tenants: f.Tenants, cells: f.Cells, installer: f.Installer, quotas: f.Quotas, estimates: map[string]cachedEstimates{}}
+	f.Admin = &Admin{store: store, tenants: f.Tenants, cells: f.Cells, installer: f.Installer, reconciler: f.Reconciler, registrar: f.Registrar}
+	return f
 }

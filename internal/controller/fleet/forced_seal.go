@@ -9,9 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/assignment"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/feature/assignment"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -22,23 +22,30 @@ const (
 	ownerQueryTimeout = 5 * time.Second
 	// ownerRetryDelay keeps a hung owner from delaying a restored cell once for each departed tenant.
 	ownerRetryDelay = 30 * time.Second
+	// unknownRowsInterval separates the calls of findUnknownRows.
+	unknownRowsInterval = 2 * time.Second
 )
 
 // sealDepartedTenant seals an owning row whose tenant has left, together with the shared rows whose assignments a restore has removed.
-func (f *Fleet) sealDepartedTenant(ctx context.Context, s session, row fence.Status, ownerEpoch domain.Epoch, owner domain.CellName) error {
-	schema, err := f.findRebuildSchema(ctx, s, row, owner)
+func (r *Reconciler) sealDepartedTenant(ctx context.Context, s session, row fence.Status, ownerEpoch domain.Epoch, owner domain.CellName) error {
+	schema, err := r.findRebuildSchema(ctx, s, row, owner)
+	if err != nil || schema != nil {
+		if err := assignment.FenceUnknownRows(ctx, s.Conn, row.Tenant); err != nil {
+			return err
+		}
+	}
 	if schema != nil {
 		// A search that the caller's deadline ends would be repeated forever.
 		var cancel context.CancelFunc
 		ctx, cancel = replaceDeadline(ctx, assignmentRebuildTimeout+reconcileTimeout)
 		defer cancel()
-		err = f.rebuildAssignments(ctx, s, assignment.Assigner{Schema: schema, Tenant: row.Tenant}, owner)
+		err = r.rebuildAssignments(ctx, s, assignment.Assigner{Schema: schema, Tenant: row.Tenant}, owner)
 	}
 	if err != nil {
 		if s.IsClosed() {
 			return err
 		}
-		slog.Warn("the shared rows of a departed tenant stay writable on a restored cell", "cell", s.name, "tenant", row.Tenant, "error", err)
+		slog.Warn("the shared tables of a restored cell are read-only until the rows of a departed tenant are found", "cell", s.name, "tenant", row.Tenant, "error", err)
 	}
 	return fence.ForceSeal(ctx, s.Conn, row.Tenant, ownerEpoch, owner)
 }
@@ -55,7 +62,7 @@ func replaceDeadline(parent context.Context, timeout time.Duration) (context.Con
 }
 
 // findRebuildSchema returns the cell's schema if a restore can have removed the assignments of row's tenant, and otherwise nil.
-func (f *Fleet) findRebuildSchema(ctx context.Context, s session, row fence.Status, owner domain.CellName) (*tenancy.Schema, error) {
+func (r *Reconciler) findRebuildSchema(ctx context.Context, s session, row fence.Status, owner domain.CellName) (*tenancy.Schema, error) {
 	if !isOwning(row) || owner == "" {
 		return nil, nil // Without an owner, no other cell writes the tenant's rows.
 	}
@@ -65,9 +72,9 @@ func (f *Fleet) findRebuildSchema(ctx context.Context, s session, row fence.Stat
 		return nil, err
 	}
 	// An installation could wait for the locks of writers that wait for the confirmation.
-	schema := f.getInstallation(s.name).schema
+	schema := r.installer.getInstallation(s.name).schema
 	if schema == nil {
-		if schema, err = loadFileSchema(ctx, s, f.store.Tenancy.Get().GetContent()); err != nil {
+		if schema, err = loadFileSchema(ctx, s, r.store.Tenancy.Get().GetContent()); err != nil {
 			return nil, err
 		}
 	}
@@ -77,41 +84,73 @@ func (f *Fleet) findRebuildSchema(ctx context.Context, s session, row fence.Stat
 	return schema, nil
 }
 
-func (f *Fleet) rebuildAssignments(ctx context.Context, s session, assigner assignment.Assigner, owner domain.CellName) error {
+func (r *Reconciler) rebuildAssignments(ctx context.Context, s session, assigner assignment.Assigner, owner domain.CellName) error {
 	outcome, err := assignment.Rebuild{
 		Assigner: assigner, Deadline: time.Now().Add(assignmentRebuildTimeout), OwnerTimeout: ownerQueryTimeout,
 		UseOwner: func(ctx context.Context, work func(context.Context, *pgx.Conn) error) error {
-			return f.useOwner(ctx, owner, work)
+			return r.useOwner(ctx, owner, work)
 		},
 	}.FenceRows(ctx, s.Conn)
 	if err != nil {
 		return err
 	}
-	if outcome.OwnerError != nil {
-		slog.Warn("the shared rows that a departed tenant has referenced only after the backup stay writable on a restored cell",
-			"cell", s.name, "tenant", assigner.Tenant, "error", outcome.OwnerError)
-	}
 	if outcome.DepartedRowCount > 0 {
 		slog.Warn("shared rows of a departed tenant are read-only on a restored cell until they are deleted from cellshift.departed_row",
 			"cell", s.name, "tenant", assigner.Tenant, "rows", outcome.DepartedRowCount)
 	}
-	return nil
+	return outcome.OwnerError
+}
+
+// findUnknownRows asks the owners again for the shared rows that their tenants have taken from a restored cell.
+func (r *Reconciler) findUnknownRows(ctx context.Context, s session, schema *tenancy.Schema) error {
+	keys, err := assignment.ListTenantsWithUnknownRows(ctx, s.Conn)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	// Until the confirmation, sealDepartedTenant can be searching.
+	if isUnconfirmed, err := fence.HasOutdatedConfirmation(ctx, s.Conn); err != nil || isUnconfirmed {
+		return err
+	}
+	var firstError error
+	for _, key := range keys {
+		if err := r.findTenantsUnknownRows(ctx, s, assignment.Assigner{Schema: schema, Tenant: key}); err != nil && firstError == nil {
+			firstError = fmt.Errorf("the shared tables are read-only until the owner of tenant %q has named its rows: %w", key, err)
+		}
+	}
+	return firstError
+}
+
+func (r *Reconciler) findTenantsUnknownRows(ctx context.Context, s session, assigner assignment.Assigner) error {
+	owner := r.store.GetTenant(assigner.Tenant).GetCell()
+	if owner == "" || owner == s.name { // No other cell writes the tenant's rows.
+		return assignment.ReleaseUnknownRows(ctx, s.Conn, assigner.Tenant)
+	}
+	// The search of a large tenant needs more time than a hung owner may take from the monitor.
+	if err := r.useOwner(ctx, domain.CellName(owner), func(ctx context.Context, conn *pgx.Conn) error { return conn.Ping(ctx) }); err != nil {
+		return err
+	}
+	return assignment.Rebuild{
+		Assigner: assigner, Deadline: time.Now().Add(assignmentRebuildTimeout), OwnerTimeout: assignmentRebuildTimeout,
+		UseOwner: func(ctx context.Context, work func(context.Context, *pgx.Conn) error) error {
+			return r.cells.useCell(ctx, owner, func(ownerSession session) error { return work(ctx, ownerSession.Conn) })
+		},
+	}.FindUnknownRows(ctx, s.Conn)
 }
 
 // useOwner runs work on cell owner for at most ownerQueryTimeout.
-func (f *Fleet) useOwner(ctx context.Context, owner domain.CellName, work func(context.Context, *pgx.Conn) error) error {
-	if timeoutTime, found := f.ownerTimeouts.Load(owner); found && time.Since(timeoutTime.(time.Time)) < ownerRetryDelay {
+func (r *Reconciler) useOwner(ctx context.Context, owner domain.CellName, work func(context.Context, *pgx.Conn) error) error {
+	if timeoutTime, found := r.ownerTimeouts.Load(owner); found && time.Since(timeoutTime.(time.Time)) < ownerRetryDelay {
 		return fmt.Errorf("cell %s has not answered for an earlier tenant", owner)
 	}
 	ctx, cancel := context.WithTimeout(ctx, ownerQueryTimeout)
 	defer cancel()
 	startTime, isConnected := time.Now(), false
-	err := f.useCell(ctx, string(owner), func(ownerSession session) error {
+	err := r.cells.useCell(ctx, string(owner), func(ownerSession session) error {
 		isConnected = true
 		return work(ctx, ownerSession.Conn)
 	})
 	if !isConnected && time.Since(startTime) > ownerQueryTimeout/2 { // A refused connection fails sooner, and delays nobody.
-		f.ownerTimeouts.Store(owner, time.Now())
+		r.ownerTimeouts.Store(owner, time.Now())
 	}
 	return err
 }

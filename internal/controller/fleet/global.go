@@ -13,10 +13,10 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/global"
+	"github.com/cellshift/cellshift/internal/feature/global"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -36,27 +36,27 @@ type parsedHome struct {
 }
 
 // getGlobalHome returns "" if the mirrored tenancy file has no global table.
-func (f *Fleet) getGlobalHome() string {
-	entry, cached := f.store.Tenancy.GetEntry(), f.globalHome.Load()
+func (i *Installer) getGlobalHome() string {
+	entry, cached := i.store.Tenancy.GetEntry(), i.globalHome.Load()
 	if cached == nil || cached.revision != entry.Revision {
 		cached = &parsedHome{revision: entry.Revision}
 		if config, err := tenancy.Parse(entry.Value.GetContent()); err == nil {
 			cached.name = string(config.GetGlobalHome())
 		}
-		f.globalHome.Store(cached)
+		i.globalHome.Store(cached)
 	}
 	return cached.name
 }
 
 // DescribeGlobalReplication returns nil unless the fleet has global tables and their home is ready.
-func (f *Fleet) DescribeGlobalReplication() *cellshiftv1.GlobalReplication {
-	home, cells := domain.CellName(f.getGlobalHome()), f.listDSNs()
+func (i *Installer) DescribeGlobalReplication() *cellshiftv1.GlobalReplication {
+	home, cells := domain.CellName(i.getGlobalHome()), i.cells.listDSNs()
 	if cells[home] == "" {
 		return nil
 	}
 	replication := &cellshiftv1.GlobalReplication{}
 	for _, name := range slices.Sorted(maps.Keys(cells)) {
-		if access := f.GetCellAccess(string(name)); name == home {
+		if access := i.cells.GetCellAccess(string(name)); name == home {
 			replication.Home = access
 		} else {
 			replication.Replicas = append(replication.Replicas, access)
@@ -65,16 +65,16 @@ func (f *Fleet) DescribeGlobalReplication() *cellshiftv1.GlobalReplication {
 	return replication
 }
 
-func (f *Fleet) checkNotHome(name string) error {
-	if name == f.getGlobalHome() && len(f.listDSNs()) > 1 && f.listDSNs()[domain.CellName(name)] != "" {
+func (i *Installer) checkNotHome(name string) error {
+	if name == i.getGlobalHome() && len(i.cells.listDSNs()) > 1 && i.cells.listDSNs()[domain.CellName(name)] != "" {
 		return authority.NewError(authority.ErrInvalidState, "cell %s is the home of the global tables, and --force is not given: change their home, or remove the other cells first", name)
 	}
 	return nil
 }
 
 // openMember binds config to a registered cell. The caller must close the connection of a member that has one.
-func (f *Fleet) openMember(ctx context.Context, name domain.CellName, config *tenancy.Config) (member global.Member, err error) {
-	s, err := f.openCellSession(ctx, string(name), GetSessionDSN(f.store.Cells.Get(string(name))))
+func (i *Installer) openMember(ctx context.Context, name domain.CellName, config *tenancy.Config) (member global.Member, err error) {
+	s, err := i.cells.openCellSession(ctx, string(name), GetSessionDSN(i.store.Cells.Get(string(name))))
 	if err != nil {
 		return member, err
 	}
@@ -90,9 +90,9 @@ func (f *Fleet) openMember(ctx context.Context, name domain.CellName, config *te
 
 // checkGlobalTables fails if config has global tables whose rows cannot be merged on their home. A
 // file that adds such a table needs every cell, because a cell that misses it would keep accepting writes.
-func (f *Fleet) checkGlobalTables(ctx context.Context, config *tenancy.Config, prefersHome bool) error {
-	home, cells := config.GetGlobalHome(), f.listDSNs()
-	switch previous := domain.CellName(f.getGlobalHome()); {
+func (i *Installer) checkGlobalTables(ctx context.Context, config *tenancy.Config, prefersHome bool) error {
+	home, cells := config.GetGlobalHome(), i.cells.listDSNs()
+	switch previous := domain.CellName(i.getGlobalHome()); {
 	case home == "" || len(cells) == 0:
 		return nil
 	case cells[home] == "":
@@ -104,12 +104,12 @@ func (f *Fleet) checkGlobalTables(ctx context.Context, config *tenancy.Config, p
 	var homeMember global.Member
 	var replicas []global.Member
 	for _, name := range slices.Sorted(maps.Keys(cells)) {
-		member, err := f.openMember(ctx, name, config)
+		member, err := i.openMember(ctx, name, config)
 		if member.Conn != nil {
 			defer pg.Close(member.Conn)
 		}
 		switch {
-		case errors.Is(err, ErrUnreachable) && !f.addsGlobalTable(ctx, config):
+		case errors.Is(err, ErrUnreachable) && !i.addsGlobalTable(ctx, config):
 			return nil
 		case err != nil:
 			return err
@@ -122,15 +122,15 @@ func (f *Fleet) checkGlobalTables(ctx context.Context, config *tenancy.Config, p
 	return convertConflict(global.FindConflicts(ctx, homeMember, replicas, prefersHome))
 }
 
-func (f *Fleet) addsGlobalTable(ctx context.Context, config *tenancy.Config) bool {
-	stored, err := f.readTenancy(ctx)
+func (i *Installer) addsGlobalTable(ctx context.Context, config *tenancy.Config) bool {
+	stored, err := i.readTenancy(ctx)
 	return err != nil || slices.ContainsFunc(config.ListGlobalTables(), func(name tenancy.TableName) bool { return !slices.Contains(stored.ListGlobalTables(), name) })
 }
 
 // checkNewReplica is checkGlobalTables for the database of a `cell add`.
-func (f *Fleet) checkNewReplica(ctx context.Context, s session, config *tenancy.Config, schema *tenancy.Schema) error {
+func (i *Installer) checkNewReplica(ctx context.Context, s session, config *tenancy.Config, schema *tenancy.Schema) error {
 	home := config.GetGlobalHome()
-	if home == "" || f.store.Cells.Get(s.name).GetState() == authorityv1.CellState_CELL_STATE_READY {
+	if home == "" || i.store.Cells.Get(s.name).GetState() == authorityv1.CellState_CELL_STATE_READY {
 		return nil
 	}
 	if err := global.CheckSchema(schema); err != nil {
@@ -139,15 +139,15 @@ func (f *Fleet) checkNewReplica(ctx context.Context, s session, config *tenancy.
 	if string(home) == s.name {
 		return nil
 	}
-	isHomeDeferred, err := f.isDeferredCell(ctx, string(home))
+	isHomeDeferred, err := i.cells.isDeferredCell(ctx, string(home))
 	if err != nil {
 		return err
 	}
-	if f.listDSNs()[home] == "" && !isHomeDeferred {
+	if i.cells.listDSNs()[home] == "" && !isHomeDeferred {
 		return authority.NewError(authority.ErrInvalidState,
 			"the global tables would be read-only on cell %s, and their home %s is not registered: add that cell first, or correct global_home in the tenancy file", s.name, home)
 	}
-	homeMember, err := f.openMember(ctx, home, config)
+	homeMember, err := i.openMember(ctx, home, config)
 	if homeMember.Conn != nil {
 		defer pg.Close(homeMember.Conn)
 	}
@@ -165,16 +165,16 @@ func convertConflict(err error) error {
 }
 
 // waitForReplicas returns a warning for each of the named cells whose global tables are not current soon.
-func (f *Fleet) waitForReplicas(ctx context.Context, names []string, prefersHome bool) (problems []*cellshiftv1.Problem) {
-	if f.getGlobalHome() == "" {
+func (i *Installer) waitForReplicas(ctx context.Context, names []string, prefersHome bool) (problems []*cellshiftv1.Problem) {
+	if i.getGlobalHome() == "" {
 		return nil
 	}
 	failures := make([]error, len(names))
 	var waits sync.WaitGroup
 	for index, name := range names {
 		waits.Go(func() {
-			failures[index] = f.useCell(ctx, name, func(s session) error {
-				schema, err := f.ensureInstalled(ctx, s)
+			failures[index] = i.cells.useCell(ctx, name, func(s session) error {
+				schema, err := i.ensureInstalled(ctx, s)
 				if err == nil && prefersHome {
 					err = global.PreferHome(ctx, s)
 				}
@@ -197,15 +197,15 @@ func (f *Fleet) waitForReplicas(ctx context.Context, names []string, prefersHome
 // runGlobalLoop prunes the home's log and reads the cell's status. It opens a session only while the fleet has global tables.
 func (m *monitor) runGlobalLoop(ctx context.Context) {
 	for ; ctx.Err() == nil; authority.Sleep(ctx, globalInterval) {
-		if m.fleet.getGlobalHome() == "" {
+		if m.fleet.Installer.getGlobalHome() == "" {
 			m.updateStatus(func(status *authorityv1.CellStatus) { status.GlobalTables = nil })
 			m.reportStep(ctx, "global", nil)
 			continue
 		}
 		// The other loops report a failed connection.
-		_ = m.fleet.useCell(ctx, m.name, func(s session) error {
+		_ = m.fleet.Cells.useCell(ctx, m.name, func(s session) error {
 			return pg.RunOnPrimary(ctx, m.dsn, s.Conn, func(ctx context.Context, _ pg.Identity) error {
-				for ; ctx.Err() == nil && !s.IsClosed() && m.fleet.getGlobalHome() != ""; authority.Sleep(ctx, globalInterval) {
+				for ; ctx.Err() == nil && !s.IsClosed() && m.fleet.Installer.getGlobalHome() != ""; authority.Sleep(ctx, globalInterval) {
 					m.runStep(ctx, "global", maintenanceTimeout, func(ctx context.Context) error { return m.watchGlobalTables(ctx, s) })
 				}
 				return nil
@@ -215,9 +215,6 @@ func (m *monitor) runGlobalLoop(ctx context.Context) {
 }
 
 func (m *monitor) watchGlobalTables(ctx context.Context, s session) error {
-	if err := global.SetReplicas(ctx, s, slices.Collect(maps.Keys(m.fleet.listDSNs()))); err != nil {
-		return err
-	}
 	if err := global.MaintainLog(ctx, s, global.DefaultRetention); err != nil {
 		return err
 	}
@@ -232,26 +229,26 @@ func (m *monitor) watchGlobalTables(ctx context.Context, s session) error {
 	if current.Error != "" || current.Lag > maxSilentLag {
 		return fmt.Errorf("the global tables are behind their home: %s", cmp.Or(current.Error, "a mover is comparing them, or no mover runs"))
 	}
-	if err := m.fleet.checkTriggerWrites(ctx, s); err != nil || !current.IsHome {
+	if err := global.CheckStoredConflicts(ctx, s); err != nil || !current.IsHome {
 		return err
 	}
-	return m.fleet.checkReplicasRegistered(ctx, s)
+	return m.fleet.Installer.checkReplicasRegistered(ctx, s)
 }
 
 // checkReplicasRegistered fails if the home waits for a replica that the authority lacks, as during a recovery.
 // It ends the wait for one whose removal the home has missed.
-func (f *Fleet) checkReplicasRegistered(ctx context.Context, home session) error {
-	names, err := global.ListReplicas(ctx, home)
+func (i *Installer) checkReplicasRegistered(ctx context.Context, home session) error {
+	names, err := fence.ListKnownCells(ctx, home.Conn)
 	if err != nil {
 		return err
 	}
 	var missingError error
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return f.store.Cells.Get(name) != nil }) {
-		removal, err := f.store.RemovedCells.Read(ctx, name)
+	for _, name := range slices.DeleteFunc(names, func(name domain.CellName) bool { return i.store.Cells.Get(string(name)) != nil }) {
+		removal, err := i.store.RemovedCells.Read(ctx, string(name))
 		if err == nil && removal.Revision != 0 {
-			err = fence.DeleteKnownCell(ctx, home.Conn, domain.CellName(name))
+			err = fence.DeleteKnownCell(ctx, home.Conn, name)
 		} else if err == nil {
-			missingError = fmt.Errorf("a deleted global key cannot be inserted again while cell %[1]s is not registered: run `cellshift cell add` for it, "+
+			missingError = fmt.Errorf("no deleted global key is released while cell %[1]s is not registered: run `cellshift cell add` for it, "+
 				"or, if it is gone for good, DELETE FROM cellshift.known_cell WHERE name = '%[1]s' on this cell", name)
 		}
 		if err != nil {
@@ -262,8 +259,8 @@ func (f *Fleet) checkReplicasRegistered(ctx context.Context, home session) error
 }
 
 // demoteFormerHome precedes the confirmation of a server, which can have been restored to a time when it was the home.
-func (f *Fleet) demoteFormerHome(ctx context.Context, s session) error {
-	config, err := f.readTenancy(ctx)
+func (i *Installer) demoteFormerHome(ctx context.Context, s session) error {
+	config, err := i.readTenancy(ctx)
 	if errors.Is(err, authority.ErrInvalidState) {
 		return nil // Without a tenancy file there is no home.
 	} else if err != nil {

@@ -8,9 +8,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -39,8 +39,8 @@ func (identity databaseIdentity) matchesCell(name, cellID string) bool {
 }
 
 // readRegisteredIdentity reads the identity of the database behind the cell's stored DSN.
-func (f *Fleet) readRegisteredIdentity(ctx context.Context, name string) (identity databaseIdentity, err error) {
-	err = f.useCell(ctx, name, func(s session) (err error) {
+func (c *Connector) readRegisteredIdentity(ctx context.Context, name string) (identity databaseIdentity, err error) {
+	err = c.useCell(ctx, name, func(s session) (err error) {
 		identity, err = readDatabaseIdentity(ctx, s)
 		return err
 	})
@@ -49,16 +49,16 @@ func (f *Fleet) readRegisteredIdentity(ctx context.Context, name string) (identi
 
 // readUniqueIdentity fails if the database is registered under another name, or if it is
 // a copy of cell s.name, whose registered database still accepts connections.
-func (f *Fleet) readUniqueIdentity(ctx context.Context, s session) (databaseIdentity, error) {
+func (c *Connector) readUniqueIdentity(ctx context.Context, s session) (databaseIdentity, error) {
 	identity, err := readDatabaseIdentity(ctx, s)
 	if err != nil {
 		return identity, err
 	}
-	for name, entry := range f.store.Cells.List() {
+	for name, entry := range c.store.Cells.List() {
 		if !identity.matchesCell(name, entry.Value.GetIdentity()) {
 			continue
 		}
-		registered, err := f.readRegisteredIdentity(ctx, name)
+		registered, err := c.readRegisteredIdentity(ctx, name)
 		isSameID := registered.physicalID == identity.physicalID
 		switch {
 		case name == s.name && errors.Is(err, ErrUnreachable):
@@ -79,12 +79,12 @@ const restoreProgressSQL = `SELECT to_regnamespace('cellshift') IS NULL OR to_re
 	EXISTS (SELECT FROM pg_publication WHERE pubname = $1), EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cellshift_sql_drop')`
 
 // openCellSession is openSession for a registered cell. An address can lead to any database, so nothing is written before checkCellDatabase.
-func (f *Fleet) openCellSession(ctx context.Context, name string, dsn domain.DSN, adjustments ...func(*pgconn.Config)) (session, error) {
+func (c *Connector) openCellSession(ctx context.Context, name string, dsn domain.DSN, adjustments ...func(*pgconn.Config)) (session, error) {
 	s, err := openSession(ctx, name, dsn, adjustments...)
 	if err != nil {
 		return s, err
 	}
-	if err := checkCellDatabase(ctx, s, f.store.Cells.Get(name)); err != nil {
+	if err := checkCellDatabase(ctx, s, c.store.Cells.Get(name)); err != nil {
 		pg.Close(s.Conn)
 		return session{}, err
 	}

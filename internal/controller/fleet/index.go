@@ -11,8 +11,8 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
-// tenantIndex holds the subsets of the mirrored tenants that loops read, so that none of them scans every tenant.
-type tenantIndex struct {
+// TenantIndex holds the subsets of the mirrored tenants that loops read, so that none of them scans every tenant.
+type TenantIndex struct {
 	// claimed is notified when a tenant gets a route.
 	claimed authority.Signal
 
@@ -24,8 +24,8 @@ type tenantIndex struct {
 	countByCell                                  map[string]int64
 }
 
-func newTenantIndex(store *authority.Store) *tenantIndex {
-	index := &tenantIndex{
+func newTenantIndex(store *authority.Store) *TenantIndex {
+	index := &TenantIndex{
 		withJob: map[domain.TenantKey]authority.Tenant{}, queued: map[domain.TenantKey]authority.Tenant{},
 		duplicate: map[domain.TenantKey]authority.Tenant{}, pending: map[domain.TenantKey]authority.Tenant{}, countByCell: map[string]int64{},
 		deleted: map[domain.TenantKey]authority.Tenant{}, withOldCopy: map[domain.TenantKey]authority.Tenant{}, moved: map[domain.TenantKey]authority.Tenant{},
@@ -34,7 +34,7 @@ func newTenantIndex(store *authority.Store) *tenantIndex {
 	return index
 }
 
-func (i *tenantIndex) applyChanges(changes []authority.Change[*authorityv1.Tenant]) {
+func (i *TenantIndex) applyChanges(changes []authority.Change[*authorityv1.Tenant]) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for _, change := range changes {
@@ -64,41 +64,41 @@ func setMembership(set map[domain.TenantKey]authority.Tenant, tenant authority.T
 	}
 }
 
-func (i *tenantIndex) listTenants(set map[domain.TenantKey]authority.Tenant) []authority.Tenant {
+func (i *TenantIndex) listTenants(set map[domain.TenantKey]authority.Tenant) []authority.Tenant {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	return slices.Collect(maps.Values(set))
 }
 
-func (i *tenantIndex) listClaims() []domain.TenantKey {
+func (i *TenantIndex) listClaims() []domain.TenantKey {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	return i.claims
 }
 
 // ListTenantsWithJob returns the mirrored tenants that have a job, in no order.
-func (f *Fleet) ListTenantsWithJob() []authority.Tenant {
-	return f.tenants.listTenants(f.tenants.withJob)
+func (i *TenantIndex) ListTenantsWithJob() []authority.Tenant {
+	return i.listTenants(i.withJob)
 }
 
 // ListQueuedTenants returns the mirrored tenants whose move is queued, in no order.
-func (f *Fleet) ListQueuedTenants() []authority.Tenant {
-	return f.tenants.listTenants(f.tenants.queued)
+func (i *TenantIndex) ListQueuedTenants() []authority.Tenant {
+	return i.listTenants(i.queued)
 }
 
 // ListDuplicateTenants returns the mirrored tenants whose key was found on two cells, in no order.
-func (f *Fleet) ListDuplicateTenants() []authority.Tenant {
-	return f.tenants.listTenants(f.tenants.duplicate)
+func (i *TenantIndex) ListDuplicateTenants() []authority.Tenant {
+	return i.listTenants(i.duplicate)
 }
 
 // ListTenantsWithOldCopy returns the mirrored tenants of which a previous owner holds a copy, in no order.
-func (f *Fleet) ListTenantsWithOldCopy() []authority.Tenant {
-	return f.tenants.listTenants(f.tenants.withOldCopy)
+func (i *TenantIndex) ListTenantsWithOldCopy() []authority.Tenant {
+	return i.listTenants(i.withOldCopy)
 }
 
 // CountTenants returns the number of tenants that a cell owns.
-func (f *Fleet) CountTenants(name string) int64 {
-	f.tenants.mutex.Lock()
-	defer f.tenants.mutex.Unlock()
-	return f.tenants.countByCell[name]
+func (i *TenantIndex) CountTenants(name string) int64 {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.countByCell[name]
 }

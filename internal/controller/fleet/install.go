@@ -7,16 +7,18 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/catalog"
-	"github.com/cellshift/cellshift/internal/cellrole"
+	"github.com/cellshift/cellshift/internal/cell/cellrole"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/controller/connquota"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/global"
+	"github.com/cellshift/cellshift/internal/feature/global"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/schema/catalog"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -25,6 +27,16 @@ const (
 	lockInstallationSQL   = `SET idle_session_timeout = '15s'; SELECT pg_advisory_lock(hashtext('cellshift controller'), 1)`
 	unlockInstallationSQL = `SELECT pg_advisory_unlock(hashtext('cellshift controller'), 1); RESET idle_session_timeout`
 )
+
+// Installer keeps each cell's fence, guarded roles and global tables in agreement with its schema and the tenancy file.
+type Installer struct {
+	store  *authority.Store
+	cells  *Connector
+	quotas *connquota.Service
+
+	installations catalog.Caches[string, installation]
+	globalHome    atomic.Pointer[parsedHome]
+}
 
 // installation is the state in which this process last brought a cell's fence up to date.
 type installation struct {
@@ -52,8 +64,8 @@ func lockInstallation(ctx context.Context, s session, work func() error) error {
 }
 
 // ensureInstalled returns the cell's schema, after it has updated the fence for any DDL or new tenancy file.
-func (f *Fleet) ensureInstalled(ctx context.Context, s session) (*tenancy.Schema, error) {
-	version := installationVersion{tenancyRevision: f.store.Tenancy.GetEntry().Revision, cellRevision: f.store.Cells.GetEntry(s.name).CreateRevision}
+func (i *Installer) ensureInstalled(ctx context.Context, s session) (*tenancy.Schema, error) {
+	version := installationVersion{tenancyRevision: i.store.Tenancy.GetEntry().Revision, cellRevision: i.store.Cells.GetEntry(s.name).CreateRevision}
 	version.serverVersion = s.PgConn().ParameterStatus("server_version")
 	var err error
 	version.digest, err = catalog.ReadDigest(ctx, s)
@@ -61,8 +73,8 @@ func (f *Fleet) ensureInstalled(ctx context.Context, s session) (*tenancy.Schema
 		return nil, err
 	}
 	isCurrent := func(cached *installation) bool { return cached.version == version }
-	current, err := f.installations.GetCache(s.name).Get(ctx, isCurrent, func() (*installation, error) {
-		schema, err := f.installFence(ctx, s)
+	current, err := i.installations.GetCache(s.name).Get(ctx, isCurrent, func() (*installation, error) {
+		schema, err := i.installFence(ctx, s)
 		return &installation{version: version, schema: schema}, err
 	})
 	if err != nil {
@@ -71,20 +83,20 @@ func (f *Fleet) ensureInstalled(ctx context.Context, s session) (*tenancy.Schema
 	return current.schema, nil
 }
 
-func (f *Fleet) installFence(ctx context.Context, s session) (schema *tenancy.Schema, err error) {
+func (i *Installer) installFence(ctx context.Context, s session) (schema *tenancy.Schema, err error) {
 	err = lockInstallation(ctx, s, func() error {
 		// Reading under the lock keeps a delayed call from undoing a removal or a newer file.
-		if _, err := f.readCellGuard(ctx, s.name); err != nil {
+		if _, err := i.readCellGuard(ctx, s.name); err != nil {
 			return err
 		}
 		// The cell's monitor reports a refused login, and tries again.
-		if err := f.switchToCellRole(ctx, s); err != nil && !errors.Is(err, cellrole.ErrLoginRefused) {
+		if err := i.cells.switchToCellRole(ctx, s); err != nil && !errors.Is(err, cellrole.ErrLoginRefused) {
 			return err
 		}
 		if err := cellrole.ReconcileAccess(ctx, s.Conn); err != nil {
 			return err
 		}
-		config, err := f.readTenancy(ctx)
+		config, err := i.readTenancy(ctx)
 		if err != nil {
 			return err
 		}
@@ -98,13 +110,16 @@ func (f *Fleet) installFence(ctx context.Context, s session) (schema *tenancy.Sc
 		if err := fence.Install(ctx, s.Conn, schema, domain.CellName(s.name)); err != nil {
 			return err
 		}
+		if err := fence.SavePrivilegePolicy(ctx, s.Conn, schema); err != nil {
+			return err
+		}
 		if err := global.Install(ctx, s.Conn, schema, domain.CellName(s.name)); err != nil {
 			return err
 		}
-		if err := f.saveTenancyFile(ctx, s); err != nil {
+		if err := i.saveTenancyFile(ctx, s); err != nil {
 			return err
 		}
-		entry, err := f.store.Cells.Read(ctx, s.name)
+		entry, err := i.store.Cells.Read(ctx, s.name)
 		if err != nil {
 			return err
 		}
@@ -122,24 +137,24 @@ func (s session) checkConnected(cause error) error {
 }
 
 // getInstallation returns the latest installation, which has no schema if there is none.
-func (f *Fleet) getInstallation(name string) installation {
-	return *cmp.Or(f.installations.GetCache(name).GetLatest(), &installation{})
+func (i *Installer) getInstallation(name string) installation {
+	return *cmp.Or(i.installations.GetCache(name).GetLatest(), &installation{})
 }
 
 // forgetInstallation makes the next ensureInstalled compare the cell's fence with its schema.
-func (f *Fleet) forgetInstallation(name string) { f.installations.GetCache(name).Clear() }
+func (i *Installer) forgetInstallation(name string) { i.installations.GetCache(name).Clear() }
 
 // readCellGuard returns a guard that holds until the cell's removal starts, or earlier.
-func (f *Fleet) readCellGuard(ctx context.Context, name string) (authority.Guard, error) {
-	entry, err := f.store.Cells.Read(ctx, name)
+func (i *Installer) readCellGuard(ctx context.Context, name string) (authority.Guard, error) {
+	entry, err := i.store.Cells.Read(ctx, name)
 	if err == nil && (entry.Revision == 0 || entry.Value.GetState() == authorityv1.CellState_CELL_STATE_REMOVING) {
 		err = newCellNotFoundError(name)
 	}
-	return f.store.Cells.NewGuard(name, entry.Revision), err
+	return i.store.Cells.NewGuard(name, entry.Revision), err
 }
 
-func (f *Fleet) readTenancy(ctx context.Context) (*tenancy.Config, error) {
-	entry, err := f.store.Tenancy.Read(ctx)
+func (i *Installer) readTenancy(ctx context.Context) (*tenancy.Config, error) {
+	entry, err := i.store.Tenancy.Read(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -150,19 +165,21 @@ func (f *Fleet) readTenancy(ctx context.Context) (*tenancy.Config, error) {
 }
 
 // ApplyTenancy stores a tenancy file that matches every reachable cell, and updates their fences.
-func (f *Fleet) ApplyTenancy(ctx context.Context, request *cellshiftv1.ApplyTenancyRequest) (*cellshiftv1.ApplyTenancyResponse, error) {
+func (a *Admin) ApplyTenancy(ctx context.Context, request *cellshiftv1.ApplyTenancyRequest) (*cellshiftv1.ApplyTenancyResponse, error) {
 	config, err := tenancy.ParseNewFile(request.GetFile())
 	if err != nil {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "%w", err)
 	}
-	if err := f.storeTenancy(ctx, config, request); err != nil {
+	if err := a.storeTenancy(ctx, config, request); err != nil {
 		return nil, err
 	}
 	response := &cellshiftv1.ApplyTenancyResponse{}
 	var mutex sync.Mutex
-	err = f.useReadyCells(ctx, func(s session) error {
-		schema, err := f.ensureInstalled(ctx, s)
+	err = a.cells.useReadyCells(ctx, func(s session) error {
+		guardErr := a.installer.guardRoles(ctx, s, true)
+		schema, err := a.installer.ensureInstalled(ctx, s)
 		if err == nil {
+			err = a.registrar.reconcileSignUps(ctx, s, schema)
 			warnings := listSchemaWarnings(ctx, s, schema)
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -173,14 +190,14 @@ func (f *Fleet) ApplyTenancy(ctx context.Context, request *cellshiftv1.ApplyTena
 				}
 			}
 		}
-		return err
+		return cmp.Or(err, guardErr)
 	})
 	if err != nil {
 		response.Problems = append(response.Problems, &cellshiftv1.Problem{
 			Check: "fence", Description: err.Error(), Remedy: "the controllers keep trying; `cellshift cell list` shows the result",
 		})
 	}
-	response.Problems = append(response.Problems, f.waitForReplicas(ctx, response.Cells, request.GetPreferHome())...)
+	response.Problems = append(response.Problems, a.installer.waitForReplicas(ctx, response.Cells, request.GetPreferHome())...)
 	slices.Sort(response.Cells)
 	return response, nil
 }

@@ -9,24 +9,18 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/isolate"
+	"github.com/cellshift/cellshift/internal/feature/isolate"
 )
 
 // AddIsolatedCell creates a database for one tenant on the servers of target, and returns its cell's name.
-func (f *Fleet) AddIsolatedCell(ctx context.Context, source, target string, key domain.TenantKey) (string, error) {
-	record, err := f.GetReadyCell(target)
+func (a *Admin) AddIsolatedCell(ctx context.Context, source, target string, key domain.TenantKey) (string, error) {
+	record, err := a.cells.GetReadyCell(target)
 	if err != nil {
 		return "", err
 	}
 	name := getIsolatedCellName(target, key)
-	origin := isolate.Source{DSN: GetSessionDSN(f.store.Cells.Get(source))}
-	if origin.Config, err = f.readTenancy(ctx); err != nil {
-		return "", err
-	}
-	if err := f.useCell(ctx, source, func(s session) (err error) {
-		origin.Schema, err = f.ensureInstalled(ctx, s)
-		return err
-	}); err != nil {
+	origin, err := a.loadCopySource(ctx, source)
+	if err != nil {
 		return "", err
 	}
 	dsn, err := isolate.CreateDatabase(ctx, origin, isolate.Access{AdminDSN: domain.DSN(record.GetDsn()), RoleDSN: GetSessionDSN(record)}, key)
@@ -35,8 +29,20 @@ func (f *Fleet) AddIsolatedCell(ctx context.Context, source, target string, key 
 	} else if err != nil {
 		return "", fmt.Errorf("create a database for tenant %q beside cell %s: %w", key, target, err)
 	}
-	_, err = f.AddCell(ctx, &cellshiftv1.AddCellRequest{Name: name, Dsn: string(dsn)}, true)
+	_, err = a.AddCell(ctx, &cellshiftv1.AddCellRequest{Name: name, Dsn: string(dsn)}, true)
 	return name, err
+}
+
+func (a *Admin) loadCopySource(ctx context.Context, name string) (source isolate.Source, err error) {
+	source.DSN = GetSessionDSN(a.store.Cells.Get(name))
+	if source.Config, err = a.installer.readTenancy(ctx); err != nil {
+		return source, err
+	}
+	err = a.cells.useCell(ctx, name, func(s session) (err error) {
+		source.Schema, err = a.installer.ensureInstalled(ctx, s)
+		return err
+	})
+	return source, err
 }
 
 func getIsolatedCellName(target string, key domain.TenantKey) string {
@@ -49,13 +55,13 @@ func getIsolatedCellName(target string, key domain.TenantKey) string {
 }
 
 // CheckIsolatedDatabase fails if AddIsolatedCell would reuse a database that is not a cell, and that no migration has therefore reached.
-func (f *Fleet) CheckIsolatedDatabase(ctx context.Context, target string, key domain.TenantKey) error {
+func (a *Admin) CheckIsolatedDatabase(ctx context.Context, target string, key domain.TenantKey) error {
 	name := getIsolatedCellName(target, key)
-	if _, err := f.GetReadyCell(name); err == nil {
+	if _, err := a.cells.GetReadyCell(name); err == nil {
 		return nil
 	}
 	var database string
-	if err := f.useCell(ctx, target, func(s session) (err error) {
+	if err := a.cells.useCell(ctx, target, func(s session) (err error) {
 		database, err = isolate.FindDatabase(ctx, s.Conn, key)
 		return err
 	}); err != nil || database == "" {

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
-	"github.com/cellshift/cellshift/internal/fence"
 )
 
 // lockHolderSQL describes a client's transaction that has blocked a statement of Cellshift for 2 s, or returns ”.
@@ -22,13 +22,13 @@ const lockHolderSQL = `
 // sampleLockWaits finds the cause of a wait that a blocked mover cannot report.
 func (m *monitor) sampleLockWaits(ctx context.Context, s session) (err error) {
 	var holder string
-	if slices.ContainsFunc(m.fleet.ListTenantsWithJob(), func(tenant authority.Tenant) bool {
+	if slices.ContainsFunc(m.fleet.Tenants.ListTenantsWithJob(), func(tenant authority.Tenant) bool {
 		return tenant.GetJob().GetMover() != nil && (tenant.GetJob().GetSource() == m.name || tenant.GetJob().GetTarget() == m.name)
 	}) {
 		err = s.QueryRow(ctx, lockHolderSQL).Scan(&holder)
 	}
 	m.updateStatus(func(status *authorityv1.CellStatus) { status.LockHolder = holder })
-	return errors.Join(err, terminateUnauthorizedFreezes(ctx, s), m.fleet.endSilentMoverSessions(ctx, s))
+	return errors.Join(err, terminateUnauthorizedFreezes(ctx, s), m.fleet.Recovery.endSilentMoverSessions(ctx, s))
 }
 
 func terminateUnauthorizedFreezes(ctx context.Context, s session) error {
@@ -40,9 +40,9 @@ func terminateUnauthorizedFreezes(ctx context.Context, s session) error {
 }
 
 // DescribeLockWait returns the transaction for which a mover waits on one of cells, or "". That mover can be another job's.
-func (f *Fleet) DescribeLockWait(cells ...string) string {
+func (i *Inspector) DescribeLockWait(cells ...string) string {
 	for _, name := range cells {
-		if holder := f.store.FleetStatus.Get().GetCells()[name].GetLockHolder(); holder != "" {
+		if holder := i.store.FleetStatus.Get().GetCells()[name].GetLockHolder(); holder != "" {
 			return "a lock on cell " + name + " that blocks a mover, held by the " + holder
 		}
 	}

@@ -12,13 +12,13 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/schemadiff"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/schema/schemadiff"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // comparisonPoolSize is the number of connections with which a comparison reads one cell.
@@ -26,9 +26,9 @@ const comparisonPoolSize = 2
 
 // RevokeLapsedLeases makes each replication's target refuse the movers that have lost the job. Such a
 // mover does not hear of a pause while it is cut off from the controllers, and a paused successor takes no lease on the cells.
-func (f *Fleet) RevokeLapsedLeases(ctx context.Context) error {
-	return forEach(ctx, f.ListTenantsWithJob(), func(ctx context.Context, listed authority.Tenant) error {
-		tenant, err := f.store.UpdateTenant(ctx, listed.Key, func(tenant authority.Tenant) error {
+func (a *Admin) RevokeLapsedLeases(ctx context.Context) error {
+	return forEach(ctx, a.tenants.ListTenantsWithJob(), func(ctx context.Context, listed authority.Tenant) error {
+		tenant, err := a.store.UpdateTenant(ctx, listed.Key, func(tenant authority.Tenant) error {
 			if authority.IsReplication(tenant.GetJob()) && tenant.GetJob().GetMover() == nil {
 				tenant.Generation++
 			}
@@ -39,7 +39,7 @@ func (f *Fleet) RevokeLapsedLeases(ctx context.Context) error {
 			return err
 		}
 		lease := fence.Lease{Tenant: tenant.Key, Epoch: domain.Epoch(job.GetEpoch()), Generation: domain.Generation(cmp.Or(job.GetGeneration(), tenant.GetGeneration()))}
-		err = f.useCell(ctx, job.GetTarget(), func(target session) error { return fence.RevokeEarlierLeases(ctx, target.Conn, lease) })
+		err = a.cells.useCell(ctx, job.GetTarget(), func(target session) error { return fence.RevokeEarlierLeases(ctx, target.Conn, lease) })
 		if fence.IsSuperseded(err) {
 			return nil // The cell already has a later generation.
 		}
@@ -49,29 +49,29 @@ func (f *Fleet) RevokeLapsedLeases(ctx context.Context) error {
 
 // SetMigration calls fence.SetMigration on every ready cell, and outdates the audits of the copies that an earlier migration has written.
 // It returns the cells' primaries: the home of the global tables first, and the others in the order of their names.
-func (f *Fleet) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cellshiftv1.CellAddress, error) {
+func (a *Admin) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cellshiftv1.CellAddress, error) {
 	var mutex sync.Mutex
 	primaries := map[string]*cellshiftv1.CellAddress{}
-	err := f.useReadyCells(ctx, func(s session) error {
+	err := a.cells.useReadyCells(ctx, func(s session) error {
 		hosts, _ := pg.SplitHosts(s.Config())
 		mutex.Lock()
-		primaries[s.name] = &cellshiftv1.CellAddress{Name: s.name, Hosts: hosts, Database: f.store.Cells.Get(s.name).GetAddress().GetDatabase()}
+		primaries[s.name] = &cellshiftv1.CellAddress{Name: s.name, Hosts: hosts, Database: a.store.Cells.Get(s.name).GetAddress().GetDatabase()}
 		mutex.Unlock()
 		if err := fence.SetMigration(ctx, s.Conn, id); err != nil {
 			return err
 		}
-		return f.outdateMigratedCopies(ctx, s)
+		return a.outdateMigratedCopies(ctx, s)
 	})
 	names := slices.Sorted(maps.Keys(primaries))
-	if index := slices.Index(names, f.getGlobalHome()); index > 0 {
+	if index := slices.Index(names, a.installer.getGlobalHome()); index > 0 {
 		names = slices.Concat(names[index:index+1], names[:index], names[index+1:])
 	}
 	return sliceutil.Map(names, func(name string) *cellshiftv1.CellAddress { return primaries[name] }), err
 }
 
-func (f *Fleet) outdateMigratedCopies(ctx context.Context, s session) error {
+func (a *Admin) outdateMigratedCopies(ctx context.Context, s session) error {
 	return fence.ReportMigratedCopies(ctx, s.Conn, func(key domain.TenantKey) error {
-		_, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+		_, err := a.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
 			tenant.OutdateCopyAudit(s.name)
 			return nil
 		})
@@ -81,27 +81,27 @@ func (f *Fleet) outdateMigratedCopies(ctx context.Context, s session) error {
 
 // closeEndedMigration ends a migration on a cell that was unreachable at its end, or has been restored to a time before it.
 // The cell is read first, because a run is recorded in the authority before any cell has its ID.
-func (f *Fleet) closeEndedMigration(ctx context.Context, s session) error {
+func (a *Admin) closeEndedMigration(ctx context.Context, s session) error {
 	id, err := fence.ReadMigration(ctx, s.Conn)
 	if err != nil || id == "" {
 		return err
 	}
-	if current, err := f.store.Migration.Read(ctx); err != nil || current.Value.GetId() != "" {
+	if current, err := a.store.Migration.Read(ctx); err != nil || current.Value.GetId() != "" {
 		return err
 	}
 	if err := fence.EndMigration(ctx, s.Conn, id); err != nil {
 		return err
 	}
-	return f.outdateMigratedCopies(ctx, s)
+	return a.outdateMigratedCopies(ctx, s)
 }
 
 // adoptOpenMigration pauses the moves if the cell records a migration that has not ended. A lost authority can have begun it.
-func (f *Fleet) adoptOpenMigration(ctx context.Context, s session) error {
+func (a *Admin) adoptOpenMigration(ctx context.Context, s session) error {
 	id, err := fence.ReadMigration(ctx, s.Conn)
 	if err != nil || id == "" {
 		return err
 	}
-	_, err = f.store.Migration.Update(ctx, func(migration *authorityv1.Migration) error {
+	_, err = a.store.Migration.Update(ctx, func(migration *authorityv1.Migration) error {
 		if migration.GetId() == "" {
 			migration.Id, migration.StartTime = string(id), timestamppb.Now()
 		}
@@ -112,10 +112,10 @@ func (f *Fleet) adoptOpenMigration(ctx context.Context, s session) error {
 
 // CompareCells describes what would block a move from the first ready cell to each other one, or back.
 // failures has the cells that it could not compare.
-func (f *Fleet) CompareCells(ctx context.Context) (differences []string, failures []error) {
+func (a *Admin) CompareCells(ctx context.Context) (differences []string, failures []error) {
 	var first *schemadiff.Cell
-	for _, name := range slices.Sorted(maps.Keys(f.listDSNs())) {
-		cell, err := f.openComparedCell(ctx, name)
+	for _, name := range slices.Sorted(maps.Keys(a.cells.listDSNs())) {
+		cell, err := a.openComparedCell(ctx, name)
 		if err != nil {
 			failures = append(failures, err)
 			continue
@@ -138,18 +138,18 @@ func (f *Fleet) CompareCells(ctx context.Context) (differences []string, failure
 	return differences, failures
 }
 
-func (f *Fleet) openComparedCell(ctx context.Context, name domain.CellName) (*schemadiff.Cell, error) {
+func (a *Admin) openComparedCell(ctx context.Context, name domain.CellName) (*schemadiff.Cell, error) {
 	cell := &schemadiff.Cell{Name: name}
-	return cell, f.useCell(ctx, string(name), func(s session) error {
+	return cell, a.cells.useCell(ctx, string(name), func(s session) error {
 		identity, err := pg.GetIdentity(ctx, s)
 		if err != nil {
 			return err
 		}
-		cell.Schema, err = f.ensureInstalled(ctx, s)
+		cell.Schema, err = a.installer.ensureInstalled(ctx, s)
 		if err != nil {
 			return err
 		}
-		cell.Pool, err = pg.NewPool(f.listDSNs()[name], identity, comparisonPoolSize, nil)
+		cell.Pool, err = pg.NewPool(a.cells.listDSNs()[name], identity, comparisonPoolSize, nil)
 		return err
 	})
 }

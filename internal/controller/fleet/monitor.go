@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,10 +16,8 @@ import (
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/idrange"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const (
@@ -31,10 +32,12 @@ const (
 	maintenanceInterval = 500 * time.Millisecond
 	connectionsInterval = time.Second
 	statisticsInterval  = 2 * time.Second
-	sharesInterval      = 10 * time.Second
+	idRangesInterval    = 10 * time.Second
 	roleInterval        = 10 * time.Second
 	dutyFactor          = 40
 	maintenanceTimeout  = 5 * time.Minute
+
+	connectStep = "connect"
 )
 
 // monitor holds two sessions on one cell: a fast loop for what a tenant or the source's disk
@@ -51,6 +54,7 @@ type monitor struct {
 	failures map[string]string
 	// roleRepairs receives a value after an error that repairRole can resolve.
 	roleRepairs chan struct{}
+	indexSwaps  chan struct{}
 }
 
 // RunMonitors monitors every ready cell and publishes their status, until ctx ends. The coordinator runs it.
@@ -59,8 +63,8 @@ func (f *Fleet) RunMonitors(ctx context.Context) {
 	defer workers.Wait()
 	monitors := map[string]*monitor{}
 	for {
-		changed := f.store.Cells.Changed.GetChannel()
-		cells := f.listDSNs()
+		changed, connectionChanged := f.store.Cells.Changed.GetChannel(), f.connectionChanged.GetChannel()
+		cells := f.Cells.listDSNs()
 		for name, m := range monitors {
 			if cells[domain.CellName(name)] != m.dsn {
 				m.cancel()
@@ -79,15 +83,19 @@ func (f *Fleet) RunMonitors(ctx context.Context) {
 				slog.Warn("the cells' status was not published; the next pass repeats it", "error", err)
 			}
 		}
-		if !authority.Wait(ctx, changed, publishInterval) {
+		select {
+		case <-ctx.Done():
 			return
+		case <-changed:
+		case <-connectionChanged:
+		case <-time.After(publishInterval):
 		}
 	}
 }
 
 func (f *Fleet) startMonitor(ctx context.Context, name string, dsn domain.DSN, workers *sync.WaitGroup) *monitor {
-	m := &monitor{fleet: f, name: name, dsn: dsn, status: &authorityv1.CellStatus{Reachable: true}, failures: map[string]string{}}
-	m.roleRepairs = make(chan struct{})
+	m := &monitor{fleet: f, name: name, dsn: dsn, status: &authorityv1.CellStatus{Reachable: true, IsDisconnected: true}, failures: map[string]string{}}
+	m.roleRepairs, m.indexSwaps = make(chan struct{}), make(chan struct{})
 	m.status.PrimaryHosts = f.store.FleetStatus.Get().GetCells()[name].GetPrimaryHosts()
 	ctx, m.cancel = context.WithCancel(ctx)
 	workers.Go(func() { m.runRoleLoop(ctx) })
@@ -95,19 +103,17 @@ func (f *Fleet) startMonitor(ctx context.Context, name string, dsn domain.DSN, w
 	workers.Go(func() { m.keepSession(ctx, m.runSlowLoop) })
 	workers.Go(func() { m.runTargetSlotLoop(ctx) })
 	workers.Go(func() { m.runGlobalLoop(ctx) })
-	workers.Go(func() { m.runTriggerWriteLoop(ctx) })
-	workers.Go(func() { m.runStandbyLoop(ctx) })
+	workers.Go(func() { m.runIndexSwapLoop(ctx) })
 	return m
 }
 
 // keepSession runs loop again on a new session each time that it loses one.
 func (m *monitor) keepSession(ctx context.Context, loop func(context.Context, session)) {
 	for ; ctx.Err() == nil; authority.Sleep(ctx, reconnectDelay) {
-		connectContext, cancel := context.WithTimeout(ctx, checkTimeout)
-		s, err := m.fleet.openCellSession(connectContext, m.name, m.dsn)
-		cancel()
-		m.updateStatus(func(status *authorityv1.CellStatus) { status.Reachable = err == nil })
-		m.reportStep(ctx, "connect", err)
+		s, err := m.waitForSession(ctx, func(err error) {
+			m.updateStatus(func(status *authorityv1.CellStatus) { status.Reachable = err == nil })
+			m.reportStep(ctx, connectStep, err)
+		})
 		if err == nil {
 			loop(ctx, s)
 			pg.Close(s.Conn)
@@ -119,13 +125,23 @@ func (m *monitor) runRoleLoop(ctx context.Context) {
 	for ; ctx.Err() == nil; authority.Sleep(ctx, reconcileInterval) {
 		select {
 		case <-ctx.Done():
+		case <-time.After(6 * roleInterval): // No step has needed a repair for its longest interval.
+			m.reportStep(ctx, "role", nil)
 		case <-m.roleRepairs:
-			m.runStep(ctx, "role", maintenanceTimeout, func(ctx context.Context) error { return m.fleet.repairRole(ctx, m.name) })
+			m.runStep(ctx, "role", maintenanceTimeout, func(ctx context.Context) error { return m.fleet.Cells.repairRole(ctx, m.name) })
 		}
 	}
 }
 
+// setDisconnected publishes at once whether the fast loop has a session, since another controller may have to take over.
+func (m *monitor) setDisconnected(isDisconnected bool) {
+	m.updateStatus(func(status *authorityv1.CellStatus) { status.IsDisconnected = isDisconnected })
+	m.fleet.connectionChanged.Notify()
+}
+
 func (m *monitor) runFastLoop(ctx context.Context, s session) {
+	m.setDisconnected(false)
+	defer m.setDisconnected(true)
 	slot := &slotGuard{fleet: m.fleet, neededTime: time.Now()}
 	// A failover ends the session, so each session starts with a reconciliation.
 	var reconciliation, sampling, routeCheck schedule
@@ -133,26 +149,30 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 	checkRoutes := func() {
 		defer routeCheck.postponeStep(time.Now(), checkInterval)
 		lacksRoutes = !m.runStep(ctx, "routes", reconcileTimeout, func(ctx context.Context) error {
-			return cmp.Or(m.fleet.checkCopiesRouted(ctx, s), m.fleet.checkClaimsConfirmed(m.name))
+			return cmp.Or(m.fleet.Reconciler.checkCopiesRouted(ctx, s), m.fleet.Registrar.checkClaimsConfirmed(m.name))
 		})
 	}
-	m.runStep(ctx, "restored shares", reconcileTimeout, func(ctx context.Context) error { return m.fleet.replaceRestoredShares(ctx, s) })
+	areIDRangesChecked := false
 	for !s.IsClosed() {
-		if sampling.isDue() {
+		if !areIDRangesChecked && reconciliation.isDue() {
+			areIDRangesChecked = m.runStep(ctx, "restored shares", reconcileTimeout, func(ctx context.Context) error { return m.fleet.Reconciler.replaceRestoredIDRanges(ctx, s) })
+		}
+		if sampling.isDue() || m.fleet.Quotas.NeedsSample(domain.CellName(m.name)) {
 			m.runStep(ctx, "connections", checkTimeout, func(ctx context.Context) error {
 				defer sampling.postponeStep(time.Now(), connectionsInterval)
 				return m.sampleConnections(ctx, s)
 			})
 			m.runStep(ctx, "lock waits", checkTimeout, func(ctx context.Context) error { return m.sampleLockWaits(ctx, s) })
 		}
-		if reconciliation.isDue() && m.fleet.store.IsAvailable() && !failpoint.IsEnabled("controller/postpone-reconciliation") {
+		// Without the ping, a partition could go unnoticed for reconcileTimeout.
+		if reconciliation.isDue() && m.fleet.store.IsAvailable() && !failpoint.IsEnabled("controller/postpone-reconciliation") && m.runStep(ctx, "ping", checkTimeout, s.Ping) {
 			var isSettled bool
 			m.runStep(ctx, "reconcile", reconcileTimeout, func(ctx context.Context) (err error) {
 				defer reconciliation.postponeStep(time.Now(), reconcileInterval)
-				isSettled, err = m.fleet.reconcileCell(ctx, s)
+				isSettled, err = m.fleet.Reconciler.reconcileCell(ctx, s)
 				return err
 			})
-			m.runStep(ctx, "confirm", reconcileTimeout, func(ctx context.Context) error { return m.fleet.confirmServer(ctx, s) })
+			m.runStep(ctx, "confirm", reconcileTimeout, func(ctx context.Context) error { return m.fleet.Registrar.confirmServer(ctx, s) })
 			checkRoutes()
 			if !isSettled {
 				reconciliation = schedule{}
@@ -171,99 +191,12 @@ func (m *monitor) runFastLoop(ctx context.Context, s session) {
 	}
 }
 
-func (m *monitor) runSlowLoop(ctx context.Context, s session) {
-	var maintenance, migration, sampling, shares, reserves, predicates, role, replicationRole, hosts schedule
-	var activity activityMeter
-	releasedKeys := fence.ReleasedKeyPruner{Conn: s.Conn}
-	// A promoted standby can lack fence rows, so each session registers every tenant again.
-	registeredCount := 0
-	// A failover ends the session, so the hosts are read again only while a replaced primary has not returned as a standby.
-	primaryHostCount := 0
-	isRoleChecked := false
-	var recordedCells []domain.CellName
-	for !s.IsClosed() {
-		claimed := m.fleet.tenants.claimed.GetChannel()
-		if replicationRole.isDue() {
-			m.runStep(ctx, "replication role", reconcileTimeout, func(ctx context.Context) error {
-				isComplete, err := m.checkReplicationRole(ctx, s, !isRoleChecked)
-				isRoleChecked = isRoleChecked || isComplete
-				return err
-			})
-			replicationRole.next = time.Now().Add(roleInterval)
-		}
-		if primaryHostCount != 1 && hosts.isDue() {
-			m.runStep(ctx, "hosts", reconcileTimeout, func(ctx context.Context) (err error) {
-				defer hosts.postponeStep(time.Now(), reconcileInterval)
-				primaryHostCount, err = m.samplePrimaryHosts(ctx)
-				return err
-			})
-		}
-		if sampling.isDue() {
-			m.runStep(ctx, "statistics", reconcileTimeout, func(ctx context.Context) error {
-				defer sampling.postponeStep(time.Now(), statisticsInterval)
-				return activity.sampleActivity(ctx, s, m.updateStatus)
-			})
-		}
-		if m.fleet.getInstallation(m.name).schema != nil {
-			m.runStep(ctx, "unguarded writes", reconcileTimeout, func(ctx context.Context) error { return m.sampleUnguardedWrites(ctx, s) })
-			recordedCells = m.recordKnownCells(ctx, s, recordedCells)
-		}
-		if claims := m.fleet.tenants.listClaims(); m.fleet.store.IsAvailable() && (maintenance.isDue() || len(claims) > registeredCount) {
-			start := time.Now()
-			if m.runStep(ctx, "register", maintenanceTimeout, func(ctx context.Context) error { return m.registerTenants(ctx, s, claims[registeredCount:]) }) {
-				registeredCount = len(claims)
-			}
-			maintenance.postponeStep(start, maintenanceInterval)
-		}
-		if migration.isDue() && m.fleet.store.IsAvailable() {
-			m.runStep(ctx, "migration", reconcileTimeout, func(ctx context.Context) error {
-				defer migration.postponeStep(time.Now(), maintenanceInterval)
-				return m.fleet.closeEndedMigration(ctx, s)
-			})
-		}
-		if !shares.isDue() && reserves.isDue() {
-			m.runStep(ctx, "sequence reserves", reconcileTimeout, func(ctx context.Context) error {
-				defer reserves.postponeStep(time.Now(), maintenanceInterval)
-				isLow, err := idrange.HasLowReserve(ctx, s.Conn)
-				if isLow {
-					shares = schedule{}
-				}
-				return err
-			})
-		}
-		if schema := m.fleet.getInstallation(m.name).schema; schema != nil && shares.isDue() && m.fleet.store.IsAvailable() {
-			m.runStep(ctx, "sequences", time.Minute, func(ctx context.Context) error {
-				defer shares.postponeStep(time.Now(), sharesInterval)
-				return m.fleet.assignShares(ctx, m.name, schema)
-			})
-		}
-		if m.fleet.getInstallation(m.name).schema != nil && predicates.isDue() {
-			m.runStep(ctx, "filter", maintenanceTimeout, func(ctx context.Context) error {
-				defer predicates.postponeStep(time.Now(), reconcileInterval)
-				return errors.Join(fence.ClearPredicates(ctx, s.Conn), fence.RefreshKeyZones(ctx, s.Conn), releasedKeys.PruneKeys(ctx))
-			})
-		}
-		if s.needsRole() && role.isDue() && m.fleet.store.IsAvailable() {
-			m.runStep(ctx, "superuser", maintenanceTimeout, func(ctx context.Context) error {
-				defer role.postponeStep(time.Now(), roleInterval)
-				return lockInstallation(ctx, s, func() error { return m.fleet.switchToCellRole(ctx, s) })
-			})
-		} else if !s.needsRole() {
-			m.reportStep(ctx, "superuser", nil)
-		}
-		// The sleep merges a burst of claims into one pass.
-		if !authority.Wait(ctx, claimed, maintenanceInterval) || !authority.Sleep(ctx, 5*time.Millisecond) {
-			return
-		}
-	}
-}
-
 // registerTenants claims the keys of new root rows, and gives the cell a fence row for each of claims.
 func (m *monitor) registerTenants(ctx context.Context, s session, claims []domain.TenantKey) error {
-	schema, installError := m.fleet.ensureInstalled(ctx, s)
+	schema, installError := m.fleet.Installer.ensureInstalled(ctx, s)
 	if installError != nil {
 		// A tenancy file that a migration has outdated must not stop sign-ups.
-		schema = m.fleet.getInstallation(m.name).schema
+		schema = m.fleet.Installer.getInstallation(m.name).schema
 		if schema == nil || s.IsClosed() || errors.Is(installError, errRoleChanged) {
 			return installError
 		}
@@ -274,17 +207,19 @@ func (m *monitor) registerTenants(ctx context.Context, s session, claims []domai
 		}
 		defer m.fleet.bulkSlots.Release(1)
 	}
-	if err := m.fleet.claimRootRows(ctx, s, schema); err != nil {
+	if err := m.fleet.Registrar.claimRootRows(ctx, s, schema); err != nil {
 		return errors.Join(installError, err)
 	}
-	return errors.Join(installError, m.fleet.insertFenceRows(ctx, s, claims))
+	return errors.Join(installError, m.fleet.Registrar.insertFenceRows(ctx, s, claims))
 }
 
 // runStep reports whether work has succeeded.
 func (m *monitor) runStep(ctx context.Context, step string, timeout time.Duration, work func(context.Context) error) bool {
 	stepContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	start := time.Now()
 	err := work(stepContext)
+	recordStep(step, time.Since(start), err)
 	m.reportStep(ctx, step, err)
 	return err == nil
 }
@@ -319,10 +254,20 @@ func (m *monitor) getStatus() *authorityv1.CellStatus {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	status := proto.CloneOf(m.status)
-	for _, step := range []string{"connect", "reconcile", "confirm", "register", "slot", "global", "sequences", "statistics", "superuser", "routes"} {
-		status.Error = cmp.Or(status.GetError(), m.failures[step])
-	}
+	status.Error = describeFailures(m.failures)
 	return status
+}
+
+// describeFailures names every step that has failed. Without a connection, the other failures are outdated or follow from that.
+func describeFailures(failures map[string]string) string {
+	if failure := failures[connectStep]; failure != "" {
+		return failure
+	}
+	var descriptions []string
+	for _, step := range slices.Sorted(maps.Keys(failures)) {
+		descriptions = append(descriptions, step+": "+failures[step])
+	}
+	return strings.Join(descriptions, "; ")
 }
 
 // schedule is the next time of a periodic step. Its zero value is due.

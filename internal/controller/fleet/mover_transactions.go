@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -14,10 +14,10 @@ import (
 const moverSilenceTimeout = 5 * time.Second
 
 // EndMoverTransactions ends the open transactions of tenant's job on its target, unless a later lease has reached that cell.
-func (f *Fleet) EndMoverTransactions(ctx context.Context, tenant authority.Tenant) error {
+func (r *Recovery) EndMoverTransactions(ctx context.Context, tenant authority.Tenant) error {
 	ctx, cancel := context.WithTimeout(ctx, reconcileTimeout)
 	defer cancel()
-	err := f.useCell(ctx, tenant.GetJob().GetTarget(), func(target session) error { return fence.EndImportTransactions(ctx, target.Conn, getLease(tenant)) })
+	err := r.cells.useCell(ctx, tenant.GetJob().GetTarget(), func(target session) error { return fence.EndImportTransactions(ctx, target.Conn, getLease(tenant)) })
 	if fence.IsSuperseded(err) {
 		return nil
 	}
@@ -25,13 +25,13 @@ func (f *Fleet) EndMoverTransactions(ctx context.Context, tenant authority.Tenan
 }
 
 // endSilentMoverSessions releases the table locks and snapshots of hung movers. Their reads hold no lock by which a successor could find them.
-func (f *Fleet) endSilentMoverSessions(ctx context.Context, s session) error {
-	if !f.store.IsAvailable() {
+func (r *Recovery) endSilentMoverSessions(ctx context.Context, s session) error {
+	if !r.store.IsAvailable() {
 		return nil
 	}
 	var liveMoverKeys []string
-	for key, entry := range f.store.Movers.List() {
-		if f.store.GetAge(entry.ObserveTime) < moverSilenceTimeout {
+	for key, entry := range r.store.Movers.List() {
+		if r.store.GetAge(entry.ObserveTime) < moverSilenceTimeout {
 			liveMoverKeys = append(liveMoverKeys, key)
 		}
 	}

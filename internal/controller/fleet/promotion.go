@@ -6,10 +6,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/feature/global"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const (
@@ -18,13 +19,13 @@ const (
 )
 
 // readIsLost reports whether the owner has no current rows of the tenant, and no correction can give it any. A removed owner counts.
-func (f *Fleet) readIsLost(ctx context.Context, tenant authority.Tenant) (isLost bool, err error) {
+func (r *Reconciler) readIsLost(ctx context.Context, tenant authority.Tenant) (isLost bool, err error) {
 	if tenant.GetCell() == "" {
 		return true, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	err = f.useCell(ctx, tenant.GetCell(), func(s session) error {
+	err = r.cells.useCell(ctx, tenant.GetCell(), func(s session) error {
 		row, err := fence.GetStatus(ctx, s, tenant.Key)
 		step := getCorrection(s.name, row, tenant)
 		isLost = step == correctionReportLoss || step == correctionSealOutdated
@@ -37,16 +38,16 @@ func (f *Fleet) readIsLost(ctx context.Context, tenant authority.Tenant) (isLost
 		return false, err
 	}
 	// The row says nothing about a record that has changed before it was read.
-	current, err := f.store.ReadTenant(ctx, tenant.Key)
+	current, err := r.store.ReadTenant(ctx, tenant.Key)
 	return current.GetEpoch() == tenant.GetEpoch() && current.GetAttempt() == tenant.GetAttempt(), err
 }
 
 // CheckNotLost fails if the owner has lost the move that brought it the tenant, so that no move can start from it. An owner that does not answer passes.
-func (f *Fleet) CheckNotLost(ctx context.Context, tenant authority.Tenant) error {
-	if !tenant.HasMovedToOwner() || f.IsUnreachable(tenant.GetCell()) {
+func (r *Reconciler) CheckNotLost(ctx context.Context, tenant authority.Tenant) error {
+	if !tenant.HasMovedToOwner() || r.cells.IsUnreachable(tenant.GetCell()) {
 		return nil
 	}
-	switch isLost, _ := f.readIsLost(ctx, tenant); { // The move waits for an owner that does not answer.
+	switch isLost, _ := r.readIsLost(ctx, tenant); { // The move waits for an owner that does not answer.
 	case tenant.GetCell() == "":
 		return authority.NewError(authority.ErrInvalidState,
 			"the cell of tenant %q is not registered: add it again, or serve the previous owner's copy with `cellshift move revert --accept-lost-writes`", tenant.Key)
@@ -59,13 +60,13 @@ func (f *Fleet) CheckNotLost(ctx context.Context, tenant authority.Tenant) error
 // PromoteOldCopy makes the previous owner the owner of a tenant that its owner has lost. The order is that of a cutover: the copy
 // gets a drain record, the authority commits, and the copy is activated. After a crash before the commit, the reconciliation ends
 // the import, and after it, the reconciliation activates the copy. commit wraps the transition of the commit.
-func (f *Fleet) PromoteOldCopy(ctx context.Context, lost authority.Tenant, commit func(change func(authority.Tenant) error) (authority.Tenant, error)) (authority.Tenant, error) {
-	if isLost, err := f.readIsLost(ctx, lost); err != nil {
+func (r *Recovery) PromoteOldCopy(ctx context.Context, lost authority.Tenant, commit func(change func(authority.Tenant) error) (authority.Tenant, error)) (authority.Tenant, error) {
+	if isLost, err := r.reconciler.readIsLost(ctx, lost); err != nil {
 		return lost, errors.Join(err, authority.NewError(authority.ErrInvalidState, "if cell %s is gone for good, run `cellshift cell remove %[1]s --force` first", lost.GetCell()))
 	} else if !isLost {
 		return lost, authority.NewError(authority.ErrInvalidState, "cell %s has not lost tenant %q: run `cellshift move revert` without --accept-lost-writes", lost.GetCell(), lost.Key)
 	}
-	selected, err := f.selectCopyToPromote(ctx, lost)
+	selected, err := r.selectCopyToPromote(ctx, lost)
 	if err != nil {
 		return lost, err
 	}
@@ -73,11 +74,14 @@ func (f *Fleet) PromoteOldCopy(ctx context.Context, lost authority.Tenant, commi
 	epoch := max(lost.GetEpoch(), selected.departedEpoch+1, int64(selected.row.Epoch))
 	errChanged := authority.NewError(authority.ErrTryLater, "the record of tenant %q has just changed: repeat the command", lost.Key)
 	tenant := lost
-	err = f.useCell(ctx, selected.cell, func(s session) error {
+	err = r.cells.useCell(ctx, selected.cell, func(s session) error {
 		if err := checkCopyComplete(ctx, s, lost.Key, selected.departedEpoch); err != nil {
 			return err
 		}
-		leased, err := f.store.UpdateTenant(ctx, lost.Key, func(tenant authority.Tenant) error {
+		if err := r.checkGlobalReferences(ctx, s, lost.Key); err != nil {
+			return err
+		}
+		leased, err := r.store.UpdateTenant(ctx, lost.Key, func(tenant authority.Tenant) error {
 			if tenant.Epoch != lost.GetEpoch() || tenant.Cell != lost.GetCell() || tenant.Cutover != nil {
 				return errChanged
 			}
@@ -97,6 +101,17 @@ func (f *Fleet) PromoteOldCopy(ctx context.Context, lost authority.Tenant, commi
 		if err := checkCopyComplete(ctx, s, lost.Key, selected.departedEpoch); err != nil {
 			return err
 		}
+		// From here on, a global deletion runs its actions on the copy.
+		if err := global.RevokeExemption(ctx, s, lost.Key); err != nil {
+			return err
+		}
+		if err := r.checkGlobalReferences(ctx, s, lost.Key); err != nil {
+			return err
+		}
+		// No owner is left with which an action's or a migration's change of the copy could disagree.
+		if _, err := fence.ClearCascadedChanges(ctx, s, lost.Key); err != nil {
+			return err
+		}
 		if err := fence.MarkDrained(ctx, s.Conn, lease, domain.Attempt(leased.Attempt), promotionStandbyTimeout); err != nil {
 			return err
 		}
@@ -111,9 +126,21 @@ func (f *Fleet) PromoteOldCopy(ctx context.Context, lost authority.Tenant, commi
 		if err != nil {
 			return err
 		}
-		return f.reconcileTenant(ctx, s, tenant.Key)
+		return r.reconciler.reconcileTenant(ctx, s, tenant.Key)
 	})
 	return tenant, err
+}
+
+// checkGlobalReferences fails if the cell's copy of the tenant references a global row that the cell lacks.
+func (r *Recovery) checkGlobalReferences(ctx context.Context, s session, key domain.TenantKey) error {
+	if r.installer.getGlobalHome() == "" {
+		return nil
+	}
+	schema, err := r.installer.ensureInstalled(ctx, s)
+	if err != nil {
+		return err
+	}
+	return convertConflict(global.CheckReferences(ctx, s, schema, key))
 }
 
 // checkCopyComplete fails unless the cell has kept the rows that it had when the tenant left it at departedEpoch.

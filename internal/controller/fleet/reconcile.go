@@ -7,16 +7,27 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 // errInconsistent means that the owner has lost a move that nothing can repeat.
 var errInconsistent = errors.New("the cell has lost a committed move")
+
+// Reconciler brings the fence rows of a cell up to the routes, as after a failover or a restore.
+type Reconciler struct {
+	store     *authority.Store
+	tenants   *TenantIndex
+	cells     *Connector
+	installer *Installer
+	// ownerTimeouts maps the name of a cell to the time.Time at which it has last failed to answer useOwner.
+	ownerTimeouts sync.Map
+}
 
 // correction is the step that brings a fence row and the tenant's record closer together.
 type correction string
@@ -123,15 +134,15 @@ func needsReinstatement(row fence.Status, tenant authority.Tenant) bool {
 }
 
 // reconcileCell corrects the fence rows that disagree with the records. isSettled is true if there was none.
-func (f *Fleet) reconcileCell(ctx context.Context, s session) (isSettled bool, err error) {
+func (r *Reconciler) reconcileCell(ctx context.Context, s session) (isSettled bool, err error) {
 	rows, err := fence.ListStatuses(ctx, s, fence.StateActive, fence.StateExporting, fence.StateImporting, fence.StateSealed)
 	if err != nil {
 		return false, err
 	}
-	rows = append(rows, f.listMissingArrivals(s.name, rows)...)
+	rows = append(rows, r.listMissingArrivals(s.name, rows)...)
 	var adoptions, urgent, others []fence.Status
 	for _, row := range rows {
-		switch getCorrection(s.name, row, f.store.GetTenant(row.Tenant)) {
+		switch getCorrection(s.name, row, r.store.GetTenant(row.Tenant)) {
 		case correctionNone:
 		case correctionAdopt:
 			adoptions = append(adoptions, row)
@@ -143,7 +154,7 @@ func (f *Fleet) reconcileCell(ctx context.Context, s session) (isSettled bool, e
 	}
 	var failures []error
 	for _, row := range slices.Concat(urgent, others) {
-		if err := f.reconcileTenant(ctx, s, row.Tenant); err != nil && !errors.Is(err, authority.ErrSuperseded) {
+		if err := r.reconcileTenant(ctx, s, row.Tenant); err != nil && !errors.Is(err, authority.ErrSuperseded) {
 			err = fmt.Errorf("tenant %q: %w", row.Tenant, err)
 			if s.IsClosed() || ctx.Err() != nil {
 				return false, err
@@ -151,7 +162,7 @@ func (f *Fleet) reconcileCell(ctx context.Context, s session) (isSettled bool, e
 			failures = append(failures, err)
 		}
 	}
-	if err := f.adoptRows(ctx, s.name, adoptions); err != nil {
+	if err := r.adoptRows(ctx, s.name, adoptions); err != nil {
 		return false, err
 	}
 	const maxReportedFailures = 3
@@ -159,9 +170,9 @@ func (f *Fleet) reconcileCell(ctx context.Context, s session) (isSettled bool, e
 }
 
 // checkCopiesRouted fails if the cell has a copy of a tenant that no cell serves.
-func (f *Fleet) checkCopiesRouted(ctx context.Context, s session) error {
+func (r *Reconciler) checkCopiesRouted(ctx context.Context, s session) error {
 	copies, err := fence.ListStatuses(ctx, s, fence.StateSealed, fence.StateImporting)
-	copies = slices.DeleteFunc(copies, func(row fence.Status) bool { return f.store.GetTenant(row.Tenant).GetCell() != "" })
+	copies = slices.DeleteFunc(copies, func(row fence.Status) bool { return r.store.GetTenant(row.Tenant).GetCell() != "" })
 	if err != nil || len(copies) == 0 {
 		return err
 	}
@@ -170,12 +181,12 @@ func (f *Fleet) checkCopiesRouted(ctx context.Context, s session) error {
 }
 
 // listMissingArrivals returns a foreign row for each tenant that has moved to cell name and is not among rows, as after a restore to an earlier time.
-func (f *Fleet) listMissingArrivals(name string, rows []fence.Status) (missing []fence.Status) {
+func (r *Reconciler) listMissingArrivals(name string, rows []fence.Status) (missing []fence.Status) {
 	isListed := make(map[domain.TenantKey]bool, len(rows))
 	for _, row := range rows {
 		isListed[row.Tenant] = true
 	}
-	for _, tenant := range f.tenants.listTenants(f.tenants.moved) {
+	for _, tenant := range r.tenants.listTenants(r.tenants.moved) {
 		if tenant.GetCell() == name && !isListed[tenant.Key] {
 			missing = append(missing, fence.Status{Tenant: tenant.Key, State: fence.StateForeign})
 		}
@@ -184,27 +195,27 @@ func (f *Fleet) listMissingArrivals(name string, rows []fence.Status) (missing [
 }
 
 // adoptForeignCounters raises the counters above those that a purge or an abort under a lost authority has left on the cell.
-func (f *Fleet) adoptForeignCounters(ctx context.Context, s session) error {
+func (r *Reconciler) adoptForeignCounters(ctx context.Context, s session) error {
 	rows, err := fence.ListStatuses(ctx, s, fence.StateForeign)
 	if err != nil {
 		return err
 	}
-	return f.adoptRows(ctx, s.name, slices.DeleteFunc(rows, func(row fence.Status) bool {
-		return getCorrection(s.name, row, f.store.GetTenant(row.Tenant)) != correctionAdopt
+	return r.adoptRows(ctx, s.name, slices.DeleteFunc(rows, func(row fence.Status) bool {
+		return getCorrection(s.name, row, r.store.GetTenant(row.Tenant)) != correctionAdopt
 	}))
 }
 
 // adoptRows needs no second read of the rows: they are older than each record that it changes.
-func (f *Fleet) adoptRows(ctx context.Context, name string, rows []fence.Status) error {
+func (r *Reconciler) adoptRows(ctx context.Context, name string, rows []fence.Status) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	guard, err := f.readCellGuard(ctx, name)
+	guard, err := r.installer.readCellGuard(ctx, name)
 	if err != nil {
 		return err
 	}
 	return forEach(ctx, rows, func(ctx context.Context, row fence.Status) error {
-		_, err := f.store.UpdateTenant(ctx, row.Tenant, func(tenant authority.Tenant) error {
+		_, err := r.store.UpdateTenant(ctx, row.Tenant, func(tenant authority.Tenant) error {
 			if getCorrection(name, row, tenant) == correctionAdopt {
 				adoptRow(name, row, tenant)
 			}
@@ -224,8 +235,8 @@ func adoptRow(name string, row fence.Status, tenant authority.Tenant) {
 // reconcileTenant applies one correction. It reads the record, then the row, then requires the same
 // revision of the record, so both held at one instant. The row is written on the connection on
 // which it was read, so a correction never reaches a server that was promoted after the read.
-func (f *Fleet) reconcileTenant(ctx context.Context, s session, key domain.TenantKey) error {
-	before, err := f.store.Tenants.Read(ctx, string(key))
+func (r *Reconciler) reconcileTenant(ctx context.Context, s session, key domain.TenantKey) error {
+	before, err := r.store.Tenants.Read(ctx, string(key))
 	if err != nil {
 		return err
 	}
@@ -239,7 +250,7 @@ func (f *Fleet) reconcileTenant(ctx context.Context, s session, key domain.Tenan
 	}
 	isDuplicate := false
 	if step == correctionFenceDuplicate {
-		schema, err := f.getSchema(ctx, s)
+		schema, err := r.installer.getSchema(ctx, s)
 		if err != nil {
 			return err
 		}
@@ -247,17 +258,17 @@ func (f *Fleet) reconcileTenant(ctx context.Context, s session, key domain.Tenan
 			return err
 		}
 	}
-	after, err := f.store.Tenants.Read(ctx, string(key))
+	after, err := r.store.Tenants.Read(ctx, string(key))
 	if err != nil || after.Revision != before.Revision {
 		return err
 	}
-	tenant, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+	tenant, err := r.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
 		recordCorrection(step, s.name, row, tenant)
 		if isDuplicate {
 			tenant.DuplicateCells = authority.SetMembership(tenant.DuplicateCells, s.name, true)
 		}
 		return nil
-	}, f.store.Tenants.NewGuard(string(key), before.Revision))
+	}, r.store.Tenants.NewGuard(string(key), before.Revision))
 	if err != nil || tenant.GetEpoch() != before.Value.GetEpoch() || getCorrection(s.name, row, tenant) != step {
 		return err
 	}
@@ -266,7 +277,7 @@ func (f *Fleet) reconcileTenant(ctx context.Context, s session, key domain.Tenan
 	}
 	failpoint.Reach("controller/before-correction")
 	defer failpoint.Reach("controller/after-correction")
-	return f.applyCorrection(ctx, s, step, row, tenant)
+	return r.applyCorrection(ctx, s, step, row, tenant)
 }
 
 // recordCorrection makes the change to the record that must precede the change to the cell.
@@ -295,16 +306,16 @@ func recordCorrection(step correction, name string, row fence.Status, tenant aut
 	}
 }
 
-func (f *Fleet) applyCorrection(ctx context.Context, s session, step correction, row fence.Status, tenant authority.Tenant) error {
+func (r *Reconciler) applyCorrection(ctx context.Context, s session, step correction, row fence.Status, tenant authority.Tenant) error {
 	lease := getLease(tenant)
 	switch step {
 	case correctionConfirmTimeline:
 		return fence.ConfirmTimeline(ctx, s.Conn, lease.Tenant, lease.Epoch)
 	case correctionSeal:
-		return f.sealDepartedTenant(ctx, s, row, lease.Epoch, domain.CellName(tenant.GetCell()))
+		return r.sealDepartedTenant(ctx, s, row, lease.Epoch, domain.CellName(tenant.GetCell()))
 	case correctionSealOutdated:
 		// That is the epoch at which it left, so no later correction unseals it.
-		return f.sealDepartedTenant(ctx, s, row, row.Epoch+1, "")
+		return r.sealDepartedTenant(ctx, s, row, row.Epoch+1, "")
 	case correctionFenceDuplicate:
 		return fence.RevokeDuplicate(ctx, s.Conn, lease.Tenant, row.Epoch, domain.CellName(tenant.GetCell()))
 	case correctionAssignKey:
@@ -315,7 +326,7 @@ func (f *Fleet) applyCorrection(ctx context.Context, s session, step correction,
 		if isIncomplete, err := lacksCommittedSteps(ctx, s, tenant); err != nil {
 			return err
 		} else if isIncomplete {
-			return f.applyCorrection(ctx, s, correctionReportLoss, row, tenant)
+			return r.applyCorrection(ctx, s, correctionReportLoss, row, tenant)
 		}
 		isExporting := tenant.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE
 		return fence.ForceActivation(ctx, s.Conn, lease.Tenant, row.Epoch, domain.Attempt(tenant.GetCommittedAttempt()), isExporting)

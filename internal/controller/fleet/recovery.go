@@ -9,10 +9,10 @@ import (
 	"time"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const (
@@ -20,9 +20,18 @@ const (
 	recoveryRetryDelay = 100 * time.Millisecond
 )
 
+// Recovery finishes the cutover attempts that a mover has left, and returns a tenant to a cell that still has its rows.
+type Recovery struct {
+	store      *authority.Store
+	tenants    *TenantIndex
+	cells      *Connector
+	installer  *Installer
+	reconciler *Reconciler
+}
+
 // RunRecovery finishes every attempt that is not completed cutoverTimeout, or its own longer pause timeout,
 // after this process learned of it. Every controller runs it, so it depends on no election. It returns when ctx ends.
-func (f *Fleet) RunRecovery(ctx context.Context, cutoverTimeout time.Duration, onRecovered func(isCommitted bool)) {
+func (r *Recovery) RunRecovery(ctx context.Context, cutoverTimeout time.Duration, onRecovered func(isCommitted bool)) {
 	type attemptKey struct {
 		tenant  domain.TenantKey
 		attempt int64
@@ -30,12 +39,12 @@ func (f *Fleet) RunRecovery(ctx context.Context, cutoverTimeout time.Duration, o
 	ctx = withStandingSessions(ctx)
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	workers.Go(func() { f.keepStandingSessions(ctx) })
+	workers.Go(func() { r.cells.keepStandingSessions(ctx) })
 	cancels := map[attemptKey]context.CancelFunc{}
 	for {
-		changed := f.store.Tenants.Changed.GetChannel()
+		changed := r.store.Tenants.Changed.GetChannel()
 		pending := map[attemptKey]context.CancelFunc{}
-		for _, tenant := range f.ListTenantsWithJob() {
+		for _, tenant := range r.tenants.ListTenantsWithJob() {
 			if tenant.GetCutover() == nil {
 				continue
 			}
@@ -49,9 +58,9 @@ func (f *Fleet) RunRecovery(ctx context.Context, cutoverTimeout time.Duration, o
 					if !authority.Sleep(timerContext, max(cutoverTimeout, pauseTimeout)) {
 						return
 					}
-					workers.Go(func() { f.serveWithoutAuthority(timerContext, key.tenant, key.attempt) })
+					workers.Go(func() { r.serveWithoutAuthority(timerContext, key.tenant, key.attempt) })
 					for ; timerContext.Err() == nil; authority.Sleep(timerContext, recoveryRetryDelay) {
-						f.tryRecovery(ctx, key.tenant, key.attempt, onRecovered)
+						r.tryRecovery(ctx, key.tenant, key.attempt, onRecovered)
 					}
 				})
 			}
@@ -68,10 +77,10 @@ func (f *Fleet) RunRecovery(ctx context.Context, cutoverTimeout time.Duration, o
 }
 
 // tryRecovery records a failure in the job, where operators see it.
-func (f *Fleet) tryRecovery(ctx context.Context, key domain.TenantKey, attempt int64, onRecovered func(isCommitted bool)) {
+func (r *Recovery) tryRecovery(ctx context.Context, key domain.TenantKey, attempt int64, onRecovered func(isCommitted bool)) {
 	tryContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	failure := f.recoverAttempt(tryContext, key, attempt, onRecovered)
+	failure := r.recoverAttempt(tryContext, key, attempt, onRecovered)
 	if failure == nil || ctx.Err() != nil {
 		return
 	}
@@ -79,7 +88,7 @@ func (f *Fleet) tryRecovery(ctx context.Context, key domain.TenantKey, attempt i
 	if isLost {
 		failure = fmt.Errorf("the target has lost the final round, and `cellshift move abort` returns the tenant to the source: %w", failure)
 	}
-	_, _ = f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error { // The next try reports again.
+	_, _ = r.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error { // The next try reports again.
 		if tenant.GetCutover().GetAttempt() == attempt && (tenant.Job.GetFailure() == "" || isLost) {
 			if tenant.Job.GetFailure() != failure.Error() {
 				slog.Warn("cannot recover a cutover yet", "tenant", key, "attempt", attempt, "error", failure)
@@ -90,9 +99,9 @@ func (f *Fleet) tryRecovery(ctx context.Context, key domain.TenantKey, attempt i
 	})
 }
 
-func (f *Fleet) recoverAttempt(ctx context.Context, key domain.TenantKey, attempt int64, onRecovered func(isCommitted bool)) error {
+func (r *Recovery) recoverAttempt(ctx context.Context, key domain.TenantKey, attempt int64, onRecovered func(isCommitted bool)) error {
 	failpoint.Reach("controller/before-recovery-decide")
-	tenant, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+	tenant, err := r.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
 		tenant.AbortCutover(attempt)
 		return nil
 	})
@@ -100,11 +109,11 @@ func (f *Fleet) recoverAttempt(ctx context.Context, key domain.TenantKey, attemp
 		return err
 	}
 	failpoint.Reach("controller/after-recovery-decide")
-	err = f.applyDecision(ctx, tenant)
-	if errors.Is(err, fence.ErrVoid) {
+	err = r.applyDecision(ctx, tenant)
+	if errors.Is(err, fence.ErrAttemptAborted) {
 		slog.Warn("rolling back a cutover", "tenant", key, "attempt", attempt, "cause", err)
 		failpoint.Reach("controller/before-rollback")
-		tenant, err = f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+		tenant, err = r.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
 			tenant.RollBackCutover(attempt)
 			return nil
 		})
@@ -112,7 +121,7 @@ func (f *Fleet) recoverAttempt(ctx context.Context, key domain.TenantKey, attemp
 			return err
 		}
 		failpoint.Reach("controller/after-rollback")
-		err = f.applyDecision(ctx, tenant)
+		err = r.applyDecision(ctx, tenant)
 	}
 	if err != nil {
 		return err
@@ -120,12 +129,12 @@ func (f *Fleet) recoverAttempt(ctx context.Context, key domain.TenantKey, attemp
 	decision := tenant.GetCutover().GetDecision()
 	isCommitted := decision == authorityv1.Decision_DECISION_COMMIT
 	failpoint.Reach("controller/after-recovery-apply")
-	if _, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+	if _, err := r.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
 		if tenant.GetCutover().GetDecision() != decision {
 			return nil // Another controller has rolled the commit back.
 		}
 		tenant.CompleteCutover(attempt, authority.Completion{
-			Cause: "the mover did not finish the attempt in time", ReverseDuration: f.store.GetSettings().GetReverseDuration().AsDuration(),
+			Cause: "the mover did not finish the attempt in time", ReverseDuration: r.store.GetSettings().GetReverseDuration().AsDuration(),
 		})
 		return nil
 	}); err != nil {
@@ -138,13 +147,13 @@ func (f *Fleet) recoverAttempt(ctx context.Context, key domain.TenantKey, attemp
 }
 
 // applyDecision opens the cell that the decision on the tenant's attempt has made the owner.
-func (f *Fleet) applyDecision(ctx context.Context, tenant authority.Tenant) error {
+func (r *Recovery) applyDecision(ctx context.Context, tenant authority.Tenant) error {
 	cutover := tenant.GetCutover()
 	epoch, attempt := domain.Epoch(tenant.GetJob().GetEpoch()), domain.Attempt(cutover.GetAttempt())
-	return f.useCell(ctx, tenant.GetCell(), func(owner session) error {
+	return r.cells.useCell(ctx, tenant.GetCell(), func(owner session) error {
 		switch cutover.GetDecision() {
 		case authorityv1.Decision_DECISION_COMMIT:
-			if err := f.repeatLostVoid(ctx, tenant, owner); err != nil {
+			if err := r.repeatLostAbortRecord(ctx, tenant, owner); err != nil {
 				return err
 			}
 			return fence.Activate(ctx, owner.Conn, tenant.Key, epoch, attempt, cutover.GetReverse())

@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const (
@@ -27,40 +28,51 @@ const (
 	maxCreatedKeyBytes = 2000
 )
 
+// Registrar gives each tenant key to one cell, and fences it on the others.
+type Registrar struct {
+	store      *authority.Store
+	tenants    *TenantIndex
+	cells      *Connector
+	installer  *Installer
+	reconciler *Reconciler
+	// lookupSlots limits the lookups of unknown keys.
+	lookupSlots *semaphore.Weighted
+}
+
 // claimRootRows registers the root rows that have no fence row. A key that another cell owns
 // is recorded as a duplicate, and is fenced here like every key of another cell.
-func (f *Fleet) claimRootRows(ctx context.Context, s session, schema *tenancy.Schema) error {
+func (r *Registrar) claimRootRows(ctx context.Context, s session, schema *tenancy.Schema) error {
 	keys, err := fence.ListUnexpectedRoots(ctx, s, schema)
 	if err != nil {
 		return err
 	}
-	keys, err = f.sealUnregisteredCopies(ctx, s, keys)
+	keys, err = r.sealUnregisteredCopies(ctx, s, keys)
 	if err != nil {
 		return err
 	}
-	if err := f.clearDuplicates(ctx, s, schema, keys); err != nil {
+	if err := r.clearDuplicates(ctx, s, schema, keys); err != nil {
 		return err
 	}
 	unrecorded := slices.DeleteFunc(slices.Clone(keys), func(key domain.TenantKey) bool {
-		return slices.Contains(f.store.GetTenant(key).GetDuplicateCells(), s.name)
+		return slices.Contains(r.store.GetTenant(key).GetDuplicateCells(), s.name)
 	})
-	if err := f.claimKeys(ctx, s.name, unrecorded); err != nil {
+	if err := r.claimKeys(ctx, s.name, unrecorded); err != nil {
 		return err
 	}
-	if err := f.insertFenceRows(ctx, s, keys); err != nil {
+	if err := r.insertFenceRows(ctx, s, keys); err != nil {
 		return err
 	}
-	if err := f.confirmClaims(ctx, s, schema, f.listPendingClaims(s.name)); err != nil {
+	if err := r.confirmClaims(ctx, s, schema, r.listPendingClaims(s.name)); err != nil {
 		return err
 	}
-	return f.restoreDeletedTenants(ctx, s, schema)
+	return r.restoreDeletedTenants(ctx, s, schema)
 }
 
 // sealUnregisteredCopies seals those of keys that the cell has owned before, and has no fence row for: it was restored
 // to a time before their registration. It returns the other keys.
-func (f *Fleet) sealUnregisteredCopies(ctx context.Context, s session, keys []domain.TenantKey) (others []domain.TenantKey, err error) {
+func (r *Registrar) sealUnregisteredCopies(ctx context.Context, s session, keys []domain.TenantKey) (others []domain.TenantKey, err error) {
 	for _, key := range keys {
-		tenant, isCopy := f.store.GetTenant(key), false
+		tenant, isCopy := r.store.GetTenant(key), false
 		if slices.Contains(tenant.GetFormerCells(), s.name) {
 			row, err := fence.GetStatus(ctx, s, key)
 			if err != nil {
@@ -77,19 +89,19 @@ func (f *Fleet) sealUnregisteredCopies(ctx context.Context, s session, keys []do
 	return others, nil
 }
 
-func (f *Fleet) claimKeys(ctx context.Context, name string, keys []domain.TenantKey) error {
+func (r *Registrar) claimKeys(ctx context.Context, name string, keys []domain.TenantKey) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	guard, err := f.readCellGuard(ctx, name)
+	guard, err := r.installer.readCellGuard(ctx, name)
 	if err != nil {
 		return err
 	}
 	// `cell add` has just compared the keys of a cell that is not ready.
-	dsns := f.listDSNs()
+	dsns := r.cells.listDSNs()
 	_, isReady := dsns[domain.CellName(name)]
 	err = forEach(ctx, keys, func(ctx context.Context, key domain.TenantKey) error {
-		tenant, err := f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+		tenant, err := r.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
 			if isReady && len(dsns) > 1 {
 				tenant.ClaimPending(name)
 			} else {
@@ -106,16 +118,16 @@ func (f *Fleet) claimKeys(ctx context.Context, name string, keys []domain.Tenant
 		return err
 	})
 	failpoint.Reach("controller/after-claim")
-	return errors.Join(err, f.store.Synchronize(ctx))
+	return errors.Join(err, r.store.Synchronize(ctx))
 }
 
 // insertFenceRows gives the cell a row for each of keys that has none. A stale mirror is harmless:
 // a cell that a tenant has moved to or from has a row, and fence.Register never changes one.
-func (f *Fleet) insertFenceRows(ctx context.Context, s session, keys []domain.TenantKey) error {
+func (r *Registrar) insertFenceRows(ctx context.Context, s session, keys []domain.TenantKey) error {
 	for batch := range slices.Chunk(keys, rowsPerRegistration) {
 		var rows []fence.Status
 		for _, key := range batch {
-			tenant := f.store.GetTenant(key)
+			tenant := r.store.GetTenant(key)
 			// If the tenant has moved here, a missing row means that the cell has lost its data.
 			hasMovedHere := tenant.GetCell() == s.name && tenant.HasMovedToOwner()
 			if tenant.IsKeyReserved() && !hasMovedHere {
@@ -160,10 +172,10 @@ func hasRootRow(ctx context.Context, s session, schema *tenancy.Schema, key doma
 }
 
 // ReadRootKeys returns the set of keys that have a root row on the cell.
-func (f *Fleet) ReadRootKeys(ctx context.Context, name string) (map[domain.TenantKey]bool, error) {
+func (r *Registrar) ReadRootKeys(ctx context.Context, name string) (map[domain.TenantKey]bool, error) {
 	hasRow := map[domain.TenantKey]bool{}
-	return hasRow, f.useCell(ctx, name, func(s session) error {
-		schema, err := f.ensureInstalled(ctx, s)
+	return hasRow, r.cells.useCell(ctx, name, func(s session) error {
+		schema, err := r.installer.ensureInstalled(ctx, s)
 		if err != nil {
 			return err
 		}
@@ -176,35 +188,35 @@ func (f *Fleet) ReadRootKeys(ctx context.Context, name string) (map[domain.Tenan
 }
 
 // DiscoverTenants registers now what the coordinator would register within a second. It skips unreachable cells.
-func (f *Fleet) DiscoverTenants(ctx context.Context) {
+func (r *Registrar) DiscoverTenants(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	if err := f.useReadyCells(ctx, func(s session) error {
-		schema, err := f.ensureInstalled(ctx, s)
+	if err := r.cells.useReadyCells(ctx, func(s session) error {
+		schema, err := r.installer.ensureInstalled(ctx, s)
 		if err != nil {
 			return err
 		}
-		return f.claimRootRows(ctx, s, schema)
+		return r.claimRootRows(ctx, s, schema)
 	}); err != nil {
 		slog.Warn("cannot look for new tenants", "error", err)
 	}
 }
 
 // NormalizeKey returns the canonical spelling of text, such as 7 for 007, or text if no cell can tell.
-func (f *Fleet) NormalizeKey(ctx context.Context, text string) domain.TenantKey {
+func (r *Registrar) NormalizeKey(ctx context.Context, text string) domain.TenantKey {
 	key := domain.TenantKey(text)
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	if f.lookupSlots.Acquire(ctx, 1) != nil {
+	if r.lookupSlots.Acquire(ctx, 1) != nil {
 		return key
 	}
-	defer f.lookupSlots.Release(1)
-	for name := range f.listDSNs() {
-		if f.IsUnreachable(string(name)) {
+	defer r.lookupSlots.Release(1)
+	for name := range r.cells.listDSNs() {
+		if r.cells.IsUnreachable(string(name)) {
 			continue
 		}
-		_ = f.useCell(ctx, string(name), func(s session) error { // An invalid key stays as it is, and is not found.
-			normalized, err := f.normalizeKey(ctx, s, text)
+		_ = r.cells.useCell(ctx, string(name), func(s session) error { // An invalid key stays as it is, and is not found.
+			normalized, err := r.normalizeKey(ctx, s, text)
 			if err == nil {
 				key = normalized
 			}
@@ -216,15 +228,15 @@ func (f *Fleet) NormalizeKey(ctx context.Context, text string) domain.TenantKey 
 }
 
 // getSchema returns the schema of the last installation, which a migration can have outdated.
-func (f *Fleet) getSchema(ctx context.Context, s session) (*tenancy.Schema, error) {
-	if schema := f.getInstallation(s.name).schema; schema != nil {
+func (i *Installer) getSchema(ctx context.Context, s session) (*tenancy.Schema, error) {
+	if schema := i.getInstallation(s.name).schema; schema != nil {
 		return schema, nil
 	}
-	return f.ensureInstalled(ctx, s)
+	return i.ensureInstalled(ctx, s)
 }
 
-func (f *Fleet) normalizeKey(ctx context.Context, s session, text string) (domain.TenantKey, error) {
-	schema, err := f.getSchema(ctx, s)
+func (r *Registrar) normalizeKey(ctx context.Context, s session, text string) (domain.TenantKey, error) {
+	schema, err := r.installer.getSchema(ctx, s)
 	if err != nil {
 		return "", err
 	}
@@ -237,19 +249,19 @@ func (f *Fleet) normalizeKey(ctx context.Context, s session, text string) (domai
 
 // CreateTenant claims a key for a cell, and returns when the cell accepts the tenant's writes.
 // It fails if another cell has a root row with that key.
-func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant authority.Tenant, err error) {
-	if err := f.CheckAcceptsTenants(name); err != nil {
+func (r *Registrar) CreateTenant(ctx context.Context, text, name string) (tenant authority.Tenant, err error) {
+	if err := r.cells.CheckAcceptsTenants(name); err != nil {
 		return tenant, err
 	}
-	err = f.useCell(ctx, name, func(s session) error {
-		key, err := f.normalizeKey(ctx, s, text)
+	err = r.cells.useCell(ctx, name, func(s session) error {
+		key, err := r.normalizeKey(ctx, s, text)
 		if err != nil {
 			return err
 		}
 		if len(key) > maxCreatedKeyBytes {
 			return authority.NewError(authority.ErrInvalidArgument, "the tenant key has %d bytes, expected at most %d", len(key), maxCreatedKeyBytes)
 		}
-		guard, err := f.readCellGuard(ctx, name)
+		guard, err := r.installer.readCellGuard(ctx, name)
 		if err != nil {
 			return err
 		}
@@ -257,7 +269,7 @@ func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant aut
 		if err != nil {
 			return err
 		}
-		tenant, err = f.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
+		tenant, err = r.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
 			// Other cells still fence the key of a tenant whose cell was removed, or is unknown to a new authority.
 			if tenant.Cell == "" && (tenant.Epoch > 0 || row.Epoch > 0 && !isOwning(row)) {
 				return authority.NewError(authority.ErrInvalidState, "tenant %q belongs to a cell that is not registered: add that cell again", key)
@@ -276,22 +288,22 @@ func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant aut
 			return err
 		}
 		failpoint.Reach("controller/after-claim")
-		if err := f.store.Synchronize(ctx); err != nil {
+		if err := r.store.Synchronize(ctx); err != nil {
 			return err
 		}
-		if err := f.insertFenceRows(ctx, s, []domain.TenantKey{key}); err != nil || !tenant.GetIsClaimPending() {
+		if err := r.insertFenceRows(ctx, s, []domain.TenantKey{key}); err != nil || !tenant.GetIsClaimPending() {
 			return err
 		}
-		schema, err := f.getSchema(ctx, s)
+		schema, err := r.installer.getSchema(ctx, s)
 		if err != nil {
 			return err
 		}
-		return f.confirmClaims(ctx, s, schema, []domain.TenantKey{key})
+		return r.confirmClaims(ctx, s, schema, []domain.TenantKey{key})
 	})
 	if err != nil || !tenant.GetIsClaimPending() {
 		return tenant, err
 	}
-	switch tenant = f.store.GetTenant(tenant.Key); {
+	switch tenant = r.store.GetTenant(tenant.Key); {
 	case tenant.GetIsClaimPending():
 		return tenant, authority.NewError(authority.ErrTryLater,
 			"the key %q is claimed, and is routed when every other cell has confirmed that it has no sign-up with it: see `cellshift cell list`, and repeat the command", tenant.Key)
@@ -303,15 +315,15 @@ func (f *Fleet) CreateTenant(ctx context.Context, text, name string) (tenant aut
 
 // CheckCells brings the fence of both cells of a move up to date, and fails if target
 // holds an unrelated root row with the tenant's key, which a mover would take for an old copy.
-func (f *Fleet) CheckCells(ctx context.Context, tenant authority.Tenant, target string) error {
+func (r *Registrar) CheckCells(ctx context.Context, tenant authority.Tenant, target string) error {
 	return forEach(ctx, []string{tenant.GetCell(), target}, func(ctx context.Context, name string) error {
-		return f.useCell(ctx, name, func(s session) error {
-			schema, err := f.ensureInstalled(ctx, s)
+		return r.cells.useCell(ctx, name, func(s session) error {
+			schema, err := r.installer.ensureInstalled(ctx, s)
 			if err != nil {
 				return err
 			}
 			if name != target {
-				return cmp.Or(f.insertFenceRows(ctx, s, []domain.TenantKey{tenant.Key}), f.CheckNotLost(ctx, tenant))
+				return cmp.Or(r.insertFenceRows(ctx, s, []domain.TenantKey{tenant.Key}), r.reconciler.CheckNotLost(ctx, tenant))
 			}
 			status, err := fence.GetStatus(ctx, s, tenant.Key)
 			if err != nil || status.State != fence.StateForeign {

@@ -10,53 +10,55 @@ import (
 	"strings"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 	"google.golang.org/protobuf/proto"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cellrole"
+	"github.com/cellshift/cellshift/internal/cell/cellrole"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/cell/guardedrole"
+	"github.com/cellshift/cellshift/internal/cell/preparation"
 	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/data/indexbuild"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/global"
-	"github.com/cellshift/cellshift/internal/idrange"
-	"github.com/cellshift/cellshift/internal/mover/indexbuild"
+	"github.com/cellshift/cellshift/internal/feature/global"
+	"github.com/cellshift/cellshift/internal/feature/idrange"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/preparation"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 // RemoveCell uninstalls the fence and forgets the cell. It returns the number of routes that it deleted.
-func (f *Fleet) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellRequest) (int64, error) {
+func (a *Admin) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellRequest) (int64, error) {
 	name, force := request.GetName(), request.GetForce()
-	access := proto.CloneOf(f.store.Cells.Get(name))
+	access := proto.CloneOf(a.store.Cells.Get(name))
 	if access == nil {
 		return 0, newCellNotFoundError(name)
 	}
-	isReachable, err := f.checkRemovable(ctx, name, access, force)
+	isReachable, err := a.checkRemovable(ctx, name, access, force)
 	if err != nil {
 		return 0, err
 	}
-	_, err = f.store.Cells.Update(ctx, name, func(record *authorityv1.Cell) error {
+	_, err = a.store.Cells.Update(ctx, name, func(record *authorityv1.Cell) error {
 		if record.GetDsn() == "" {
 			return newCellNotFoundError(name)
 		}
 		// A cell in another state has an unfinished `cell add` or `cell remove`.
-		if count := f.CountTenants(name); count > 0 && record.GetState() == authorityv1.CellState_CELL_STATE_READY && !force && !request.GetDeleteRoutes() {
+		if count := a.tenants.CountTenants(name); count > 0 && record.GetState() == authorityv1.CellState_CELL_STATE_READY && !force && !request.GetDeleteRoutes() {
 			return authority.NewError(authority.ErrInvalidState,
 				"cell %s owns %d tenants, which routers would refuse: run `cellshift cell drain` first, or confirm with --delete-routes", name, count)
 		}
 		record.State = authorityv1.CellState_CELL_STATE_REMOVING
 		return nil
 	})
-	if err := errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+	if err := errors.Join(err, a.store.Synchronize(ctx)); err != nil {
 		return 0, err
 	}
-	guard := f.store.Cells.NewGuard(name, f.store.Cells.GetEntry(name).Revision)
+	guard := a.store.Cells.NewGuard(name, a.store.Cells.GetEntry(name).Revision)
 	failpoint.Reach("controller/after-cell-removing")
-	tenantCount := f.CountTenants(name)
-	err = forEach(ctx, f.listReferences(name), func(ctx context.Context, tenant authority.Tenant) error {
-		_, err := f.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error { return tenant.ForgetCell(name, isReachable) }, guard)
+	tenantCount := a.tenants.CountTenants(name)
+	err = forEach(ctx, a.listReferences(name), func(ctx context.Context, tenant authority.Tenant) error {
+		_, err := a.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error { return tenant.ForgetCell(name, isReachable) }, guard)
 		return err
 	})
 	if err != nil {
@@ -65,10 +67,10 @@ func (f *Fleet) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellR
 	err = useRecord(ctx, name, access, func(s session) error {
 		return lockInstallation(ctx, s, func() error {
 			// A delayed removal must not uninstall the fence of a cell that was added again.
-			if entry, err := f.store.Cells.Read(ctx, name); err != nil || f.store.Cells.NewGuard(name, entry.Revision) != guard {
+			if entry, err := a.store.Cells.Read(ctx, name); err != nil || a.store.Cells.NewGuard(name, entry.Revision) != guard {
 				return err
 			}
-			return f.uninstallCell(ctx, s, access)
+			return a.uninstallCell(ctx, s, access)
 		})
 	})
 	if err != nil {
@@ -77,21 +79,28 @@ func (f *Fleet) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellR
 		}
 		slog.Warn("removing a cell without uninstalling its fence", "cell", name, "error", err)
 	}
-	if err := f.store.RemovedCells.Put(ctx, name, &authorityv1.Document{}); err != nil {
+	if err := a.store.RemovedCells.Put(ctx, name, &authorityv1.Document{}); err != nil {
 		return 0, err
 	}
-	f.updateKnownCells(ctx, func(ctx context.Context, s session) error {
+	a.cells.updateKnownCells(ctx, func(ctx context.Context, s session) error {
 		return fence.DeleteKnownCell(ctx, s.Conn, domain.CellName(name))
 	})
-	return tenantCount, f.store.Cells.Delete(ctx, name, guard)
+	return tenantCount, a.store.Cells.Delete(ctx, name, guard)
 }
 
-func (f *Fleet) uninstallCell(ctx context.Context, s session, access *authorityv1.Cell) error {
-	if err := idrange.ReleaseCell(ctx, authority.LedgerStore{Store: f.store}, domain.CellName(s.name), GetSessionDSN(access)); err != nil {
+func (a *Admin) uninstallCell(ctx context.Context, s session, access *authorityv1.Cell) error {
+	// A grant that began before the removal would limit a sequence again.
+	if err := endOtherSessions(ctx, s); err != nil {
+		return err
+	}
+	if err := idrange.ReleaseCell(ctx, authority.IDAllocationStore{Store: a.store}, domain.CellName(s.name), GetSessionDSN(access)); err != nil {
 		return err
 	}
 	// A mover's idle sessions hold replication origins, which cannot be dropped while they are in use.
 	if err := endOtherSessions(ctx, s); err != nil {
+		return err
+	}
+	if err := useAdministrator(ctx, s, access, func(admin *pgx.Conn) error { return guardedrole.Uninstall(ctx, admin) }); err != nil {
 		return err
 	}
 	if err := global.Uninstall(ctx, s.Conn); err != nil {
@@ -108,10 +117,10 @@ func (f *Fleet) uninstallCell(ctx context.Context, s session, access *authorityv
 }
 
 // checkRemovable fails if the removal would stop halfway, or lose data without force. It updates access as restoreRole does.
-func (f *Fleet) checkRemovable(ctx context.Context, name string, access *authorityv1.Cell, force bool) (isReachable bool, err error) {
-	references := f.listReferences(name)
+func (a *Admin) checkRemovable(ctx context.Context, name string, access *authorityv1.Cell, force bool) (isReachable bool, err error) {
+	references := a.listReferences(name)
 	if !force {
-		if err := cmp.Or(checkUnused(name, references), f.checkNotHome(name)); err != nil {
+		if err := cmp.Or(checkUnused(name, references), a.installer.checkNotHome(name)); err != nil {
 			return false, err
 		}
 	}
@@ -149,9 +158,9 @@ func (f *Fleet) checkRemovable(ctx context.Context, name string, access *authori
 	return true, nil
 }
 
-func (f *Fleet) listReferences(name string) []authority.Tenant {
+func (a *Admin) listReferences(name string) []authority.Tenant {
 	var tenants []authority.Tenant
-	for key, entry := range f.store.Tenants.List() {
+	for key, entry := range a.store.Tenants.List() {
 		tenant := authority.Tenant{Key: domain.TenantKey(key), Tenant: entry.Value}
 		if tenant.Cell == name || tenant.IsUsingCell(name) || slices.Contains(slices.Concat(tenant.RetainedCells, tenant.DuplicateCells, tenant.FormerCells), name) {
 			tenants = append(tenants, tenant)

@@ -13,12 +13,12 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/feature/idrange"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 // evidence is what the cells record about one tenant.
@@ -41,8 +41,8 @@ type restoration struct {
 
 // Restore stores backup in an authority that has no cells. Every cell of the backup must be
 // reachable, because any of them may have become a tenant's owner since. omittedCells count as newer than the backup.
-func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup, trustsRestartedCells bool, omittedCells []domain.CellName) (*cellshiftv1.RestoreResponse, error) {
-	if count := len(f.store.Cells.List()); count > 0 {
+func (a *Admin) Restore(ctx context.Context, backup *authorityv1.Backup, trustsRestartedCells bool, omittedCells []domain.CellName) (*cellshiftv1.RestoreResponse, error) {
+	if count := len(a.store.Cells.List()); count > 0 {
 		return nil, authority.NewError(authority.ErrInvalidState, "the authority has %d cells, expected none: restore into controllers with empty data directories", count)
 	}
 	for _, name := range omittedCells {
@@ -60,17 +60,17 @@ func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup, trustsR
 			"if none was restored to an earlier time, or the backup has every cell, pass --trust-restarted-cells; otherwise recover without the backup",
 			slices.Sorted(slices.Values(r.restartedCells)))
 	}
-	applied, err := f.store.Tenancy.Read(ctx)
+	applied, err := a.store.Tenancy.Read(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if err := r.selectTenancyFile(ctx, applied.Value.GetContent()); err != nil {
 		return nil, err
 	}
-	if err := r.recordShares(ctx); err != nil {
+	if err := r.recordIDRanges(ctx); err != nil {
 		return nil, fmt.Errorf("read every cell's sequence shares: %w", err)
 	}
-	if err := r.useReadyCells(ctx, func(s session) error { return f.adoptOpenMigration(ctx, s) }); err != nil {
+	if err := r.useReadyCells(ctx, func(s session) error { return a.adoptOpenMigration(ctx, s) }); err != nil {
 		return nil, err
 	}
 	if backup.Tenants == nil {
@@ -96,7 +96,7 @@ func (f *Fleet) Restore(ctx context.Context, backup *authorityv1.Backup, trustsR
 		}
 	}
 	failpoint.Reach("controller/before-restore-write")
-	return response, f.store.WriteBackup(ctx, backup, originalTenants)
+	return response, a.store.WriteBackup(ctx, backup, originalTenants)
 }
 
 func (r *restoration) useCell(ctx context.Context, name string, work func(session) error) error {
@@ -158,14 +158,14 @@ func readFenceRows(ctx context.Context, name string, record *authorityv1.Cell) (
 	return rows, hasRestarted, err
 }
 
-// recordShares adds the ranges granted since the backup to its ledger, so that none is granted again.
-func (r *restoration) recordShares(ctx context.Context) error {
+// recordIDRanges adds the ranges granted since the backup to its ledger, so that none is granted again.
+func (r *restoration) recordIDRanges(ctx context.Context) error {
 	return r.useReadyCells(ctx, func(s session) error {
 		schema, err := loadFileSchema(ctx, s, r.backup.GetTenancy().GetContent())
 		if err != nil {
 			return err
 		}
-		return idrange.RecordShares(ctx, r, domain.CellName(s.name), GetSessionDSN(r.backup.GetCells()[s.name]), schema)
+		return idrange.RecordIDRanges(ctx, r, domain.CellName(s.name), GetSessionDSN(r.backup.GetCells()[s.name]), schema)
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/cellrole"
+	"github.com/cellshift/cellshift/internal/cell/cellrole"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
@@ -28,9 +28,9 @@ func GetSessionDSN(record *authorityv1.Cell) domain.DSN {
 }
 
 // GetCellAccess returns the cell's DSN for a mover, whose every session compares the database's identity.
-func (f *Fleet) GetCellAccess(name string) *cellshiftv1.CellAccess {
+func (c *Connector) GetCellAccess(name string) *cellshiftv1.CellAccess {
 	access := &cellshiftv1.CellAccess{Name: name}
-	if record := f.store.Cells.Get(name); record != nil {
+	if record := c.store.Cells.Get(name); record != nil {
 		access.Dsn = string(pg.AddExpectedCell(GetSessionDSN(record), domain.CellName(name), record.GetIdentity()))
 	}
 	return access
@@ -38,7 +38,7 @@ func (f *Fleet) GetCellAccess(name string) *cellshiftv1.CellAccess {
 
 // openNewCell opens a session on the database of a `cell add`, and calls register with it and the cell's DSNs. For a superuser's
 // dsn the session is one of the cell's role, which is dropped again if register fails and the database has no fence.
-func (f *Fleet) openNewCell(ctx context.Context, name string, dsn domain.DSN, register func(session, *authorityv1.Cell) error) (s session, err error) {
+func (c *Connector) openNewCell(ctx context.Context, name string, dsn domain.DSN, register func(session, *authorityv1.Cell) error) (s session, err error) {
 	admin, err := openSession(ctx, name, dsn)
 	if err != nil {
 		return session{}, err
@@ -51,7 +51,7 @@ func (f *Fleet) openNewCell(ctx context.Context, name string, dsn domain.DSN, re
 		return s, register(s, record)
 	}
 	err = lockInstallation(ctx, admin, func() error {
-		previous, err := f.findDatabaseRecord(ctx, admin, dsn)
+		previous, err := c.findDatabaseRecord(ctx, admin, dsn)
 		if err != nil {
 			return err
 		}
@@ -106,21 +106,21 @@ func checkFenceOwner(ctx context.Context, s session) error {
 
 // findDatabaseRecord returns the record whose password a `cell add` of admin's database must keep, or nil.
 // That can be another cell's: the database may be registered already, which only a session of the role can verify.
-func (f *Fleet) findDatabaseRecord(ctx context.Context, admin session, dsn domain.DSN) (*authorityv1.Cell, error) {
+func (c *Connector) findDatabaseRecord(ctx context.Context, admin session, dsn domain.DSN) (*authorityv1.Cell, error) {
 	var physicalID string
 	if err := admin.QueryRow(ctx, identitySQL).Scan(&physicalID, nil); err != nil {
 		return nil, fmt.Errorf("read the database's identity: %w", err)
 	}
 	address, err := readAddress(ctx, admin, dsn)
-	if err := errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+	if err := errors.Join(err, c.store.Synchronize(ctx)); err != nil {
 		return nil, err
 	}
 	isMatch := func(record *authorityv1.Cell) bool {
 		return record.GetIdentity() == physicalID || record.GetAddress().GetDatabase() == address.GetDatabase() &&
 			slices.ContainsFunc(record.GetAddress().GetHosts(), func(host string) bool { return slices.Contains(address.GetHosts(), host) })
 	}
-	named := f.store.Cells.Get(admin.name)
-	for _, entry := range f.store.Cells.List() {
+	named := c.store.Cells.Get(admin.name)
+	for _, entry := range c.store.Cells.List() {
 		if isMatch(entry.Value) && !isMatch(named) {
 			return entry.Value, nil
 		}
@@ -129,8 +129,8 @@ func (f *Fleet) findDatabaseRecord(ctx context.Context, admin session, dsn domai
 }
 
 // installRole creates or repairs the role of a registered cell. admin is a superuser's session that holds the installation lock.
-func (f *Fleet) installRole(ctx context.Context, admin session) error {
-	entry, err := f.store.Cells.Read(ctx, admin.name)
+func (c *Connector) installRole(ctx context.Context, admin session) error {
+	entry, err := c.store.Cells.Read(ctx, admin.name)
 	if err != nil {
 		return err
 	}
@@ -144,14 +144,14 @@ func (f *Fleet) installRole(ctx context.Context, admin session) error {
 	// The new DSN restarts the cell's monitor, which cancels ctx.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reconcileTimeout)
 	defer cancel()
-	_, err = f.store.Cells.Update(ctx, admin.name, func(record *authorityv1.Cell) error {
+	_, err = c.store.Cells.Update(ctx, admin.name, func(record *authorityv1.Cell) error {
 		if record.GetDsn() != entry.Value.GetDsn() {
 			return errRoleChanged
 		}
 		record.RoleDsn = string(roleDSN)
 		return nil
 	})
-	if err := errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+	if err := errors.Join(err, c.store.Synchronize(ctx)); err != nil {
 		return err
 	}
 	return endOtherSessions(ctx, admin)
@@ -159,14 +159,14 @@ func (f *Fleet) installRole(ctx context.Context, admin session) error {
 
 // switchToCellRole gives a role to a cell that an earlier release has added.
 // It returns nil or cellrole.ErrLoginRefused if s, which holds the installation lock, is the session in which to continue.
-func (f *Fleet) switchToCellRole(ctx context.Context, s session) error {
+func (c *Connector) switchToCellRole(ctx context.Context, s session) error {
 	if !s.needsRole() {
 		return nil
 	}
-	if f.store.Cells.Get(s.name).GetRoleDsn() != "" {
+	if c.store.Cells.Get(s.name).GetRoleDsn() != "" {
 		return errRoleChanged
 	}
-	if err := f.installRole(ctx, s); err != nil {
+	if err := c.installRole(ctx, s); err != nil {
 		return fmt.Errorf("the cell works as a superuser, whose privileges a table's owner can obtain: %w", err)
 	}
 	return errRoleChanged
@@ -199,12 +199,12 @@ func (m *monitor) checkReplicationRole(ctx context.Context, s session, isFirstCh
 }
 
 // repairRole undoes a failover, a restore or a statement that has changed the role of a registered cell.
-func (f *Fleet) repairRole(ctx context.Context, name string) error {
-	return useSuperuser(ctx, name, f.store.Cells.Get(name), func(admin session) error {
-		if err := checkCellDatabase(ctx, admin, f.store.Cells.Get(name)); err != nil {
+func (c *Connector) repairRole(ctx context.Context, name string) error {
+	return useSuperuser(ctx, name, c.store.Cells.Get(name), func(admin session) error {
+		if err := checkCellDatabase(ctx, admin, c.store.Cells.Get(name)); err != nil {
 			return err
 		}
-		return lockInstallation(ctx, admin, func() error { return f.installRole(ctx, admin) })
+		return lockInstallation(ctx, admin, func() error { return c.installRole(ctx, admin) })
 	})
 }
 

@@ -1,18 +1,23 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/jackc/pgerrcode"
+
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/preflight"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const removeCopyRemedy = "run `cellshift move abort` or `cellshift move purge` first"
@@ -21,12 +26,13 @@ const removeCopyRemedy = "run `cellshift move abort` or `cellshift move purge` f
 // meaning, or takes rows from a tenant while a cell holds a fenced copy. No rule would select those
 // rows of the copy again, so no move or purge would delete them. It also fails if config adds
 // rows to such a copy. An unreachable cell gets the file later.
-func (f *Fleet) checkTenancy(ctx context.Context, config *tenancy.Config) error {
+func (a *Admin) checkTenancy(ctx context.Context, config *tenancy.Config) error {
 	var mutex sync.Mutex
 	var mismatch error
 	var reassignedTable string
 	isChecked := map[string]bool{}
-	connectionError := f.useReadyCells(ctx, func(s session) error {
+	checkCell := func(s session) error {
+		failpoint.Reach("controller/before-check-tenancy")
 		table, err := checkCellTenancy(ctx, s, config)
 		if err != nil && s.IsClosed() {
 			return err
@@ -38,7 +44,12 @@ func (f *Fleet) checkTenancy(ctx context.Context, config *tenancy.Config) error 
 			mismatch = authority.NewError(authority.ErrInvalidArgument, "cell %s: %w", s.name, err)
 		}
 		return nil
-	})
+	}
+	connectionError := a.cells.useReadyCells(ctx, checkCell)
+	if pg.HasCode(connectionError, pgerrcode.AdminShutdown) {
+		// During an upgrade, installRole terminates these sessions once, after it has stored the DSN for new ones.
+		connectionError = a.cells.useReadyCells(ctx, checkCell)
+	}
 	switch {
 	case mismatch != nil || connectionError == nil:
 		return mismatch
@@ -47,12 +58,12 @@ func (f *Fleet) checkTenancy(ctx context.Context, config *tenancy.Config) error 
 	case reassignedTable == "":
 		return nil
 	}
-	for name := range f.listDSNs() {
+	for name := range a.cells.listDSNs() {
 		cell := string(name)
 		if isChecked[cell] {
 			continue
 		}
-		for _, tenant := range f.listReferences(cell) {
+		for _, tenant := range a.listReferences(cell) {
 			if tenant.IsUsingCell(cell) || slices.Contains(tenant.RetainedCells, cell) {
 				return authority.NewError(authority.ErrInvalidArgument, "the rule of table %s cannot change while the unreachable cell %s may hold a copy of tenant %q: %s",
 					reassignedTable, cell, tenant.Key, removeCopyRemedy)
@@ -69,6 +80,10 @@ func checkCellTenancy(ctx context.Context, s session, config *tenancy.Config) (r
 		return "", err
 	}
 	if err := fence.CheckHidingPrivileges(ctx, s, schema); err != nil {
+		return "", err
+	}
+	codeProblems, err := preflight.CheckUntrustedCode(ctx, s, schema)
+	if err := cmp.Or(err, refuseBlockingProblems(codeProblems)); err != nil {
 		return "", err
 	}
 	change, err := fence.CompareRules(ctx, s, schema)
@@ -98,25 +113,25 @@ func checkInstalledRules(ctx context.Context, s session, schema *tenancy.Schema)
 }
 
 // storeTenancy repeats the checks of config until it can store its file with no commit since their start. A commit turns a checked source into an old copy.
-func (f *Fleet) storeTenancy(ctx context.Context, config *tenancy.Config, request *cellshiftv1.ApplyTenancyRequest) error {
+func (a *Admin) storeTenancy(ctx context.Context, config *tenancy.Config, request *cellshiftv1.ApplyTenancyRequest) error {
 	for {
-		mark, err := f.store.CommitMark.Read(ctx)
-		if err := errors.Join(err, f.store.Synchronize(ctx)); err != nil {
+		mark, err := a.store.CommitMark.Read(ctx)
+		if err := errors.Join(err, a.store.Synchronize(ctx)); err != nil {
 			return err
 		}
-		if err := f.checkTenancy(ctx, config); err != nil {
+		if err := a.checkTenancy(ctx, config); err != nil {
 			return err
 		}
-		if err := f.checkGlobalTables(ctx, config, request.GetPreferHome()); err != nil {
+		if err := a.installer.checkGlobalTables(ctx, config, request.GetPreferHome()); err != nil {
 			return err
 		}
 		failpoint.Reach("controller/before-store-tenancy")
-		_, err = f.store.Tenancy.Update(ctx, func(document *authorityv1.Document) error {
+		_, err = a.store.Tenancy.Update(ctx, func(document *authorityv1.Document) error {
 			document.Content = request.GetFile()
 			return nil
-		}, f.store.CommitMark.NewGuard(mark.Revision))
+		}, a.store.CommitMark.NewGuard(mark.Revision))
 		if !errors.Is(err, authority.ErrSuperseded) {
-			return errors.Join(err, f.store.Synchronize(ctx))
+			return errors.Join(err, a.store.Synchronize(ctx))
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/feature/idrange"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -19,19 +19,19 @@ import (
 var errPlanComplete = errors.New("the plan is complete")
 
 // PlanCellJumps returns the jumps that AddCell would make. A ready cell has its shares already.
-func (f *Fleet) PlanCellJumps(ctx context.Context, request *cellshiftv1.AddCellRequest) (jumps []idrange.Jump, err error) {
+func (a *Admin) PlanCellJumps(ctx context.Context, request *cellshiftv1.AddCellRequest) (jumps []idrange.Jump, err error) {
 	name := request.GetName()
-	if f.store.Cells.Get(name).GetState() == authorityv1.CellState_CELL_STATE_READY {
+	if a.store.Cells.Get(name).GetState() == authorityv1.CellState_CELL_STATE_READY {
 		return nil, nil
 	}
-	err = f.useNewCell(ctx, request, false, func(checked checkedCell) (err error) {
-		if _, err := f.readUniqueIdentity(ctx, checked.session); err != nil {
+	err = a.useNewCell(ctx, request, false, func(checked checkedCell) (err error) {
+		if _, err := a.cells.readUniqueIdentity(ctx, checked.session); err != nil {
 			return err
 		}
-		cells := f.listDSNs()
+		cells := a.cells.listDSNs()
 		cells[domain.CellName(name)] = GetSessionDSN(checked.access)
-		jumps, err = idrange.PlanJumps(ctx, authority.LedgerStore{Store: f.store}, []domain.CellName{domain.CellName(name)}, cells, checked.schema)
-		if err != nil || f.store.Cells.Get(name) != nil {
+		jumps, err = idrange.PlanJumps(ctx, authority.IDAllocationStore{Store: a.store}, []domain.CellName{domain.CellName(name)}, cells, checked.schema)
+		if err != nil || a.store.Cells.Get(name) != nil {
 			return err // The role of a recorded cell must stay.
 		}
 		return errPlanComplete
@@ -44,7 +44,7 @@ func (f *Fleet) PlanCellJumps(ctx context.Context, request *cellshiftv1.AddCellR
 
 // PlanTenancyJumps returns the jumps that would follow ApplyTenancy. It skips the cells that are
 // unreachable or do not match file, which ApplyTenancy reports.
-func (f *Fleet) PlanTenancyJumps(ctx context.Context, file []byte) ([]idrange.Jump, error) {
+func (a *Admin) PlanTenancyJumps(ctx context.Context, file []byte) ([]idrange.Jump, error) {
 	config, err := tenancy.ParseNewFile(file)
 	if err != nil {
 		return nil, authority.NewError(authority.ErrInvalidArgument, "%w", err)
@@ -52,14 +52,14 @@ func (f *Fleet) PlanTenancyJumps(ctx context.Context, file []byte) ([]idrange.Ju
 	var mutex sync.Mutex
 	var schema *tenancy.Schema
 	cells := map[domain.CellName]domain.DSN{}
-	_ = f.useReadyCells(ctx, func(s session) error {
+	_ = a.cells.useReadyCells(ctx, func(s session) error {
 		loaded, err := tenancy.LoadSchema(ctx, s, config)
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			schema, cells[domain.CellName(s.name)] = loaded, GetSessionDSN(f.store.Cells.Get(s.name))
+			schema, cells[domain.CellName(s.name)] = loaded, GetSessionDSN(a.store.Cells.Get(s.name))
 		}
 		return err
 	})
-	return idrange.PlanJumps(ctx, authority.LedgerStore{Store: f.store}, slices.Sorted(maps.Keys(cells)), cells, schema)
+	return idrange.PlanJumps(ctx, authority.IDAllocationStore{Store: a.store}, slices.Sorted(maps.Keys(cells)), cells, schema)
 }

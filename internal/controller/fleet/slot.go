@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"github.com/cellshift/cellshift/internal/cell/changelog"
 	"github.com/cellshift/cellshift/internal/controller/authority"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -50,19 +50,40 @@ func (growth *retentionGrowth) predictRetention(latest retentionSample) int64 {
 	return 2*latest.retainedBytes - leastBytes
 }
 
+// readSlotBytes returns the size of the slot's WAL and spill files, or nil if there is no slot. The decoder buffers
+// every open transaction of the database, a neighbour's too, and spills it to disk above logical_decoding_work_mem.
+func readSlotBytes(ctx context.Context, s session, slotName string) (*int64, error) {
+	var walBytes *int64
+	var totalSpillBytes int64
+	var canListFiles bool
+	if err := s.QueryRow(ctx, `SELECT max(coalesce(pg_current_wal_lsn() - restart_lsn, 0))::bigint,
+			coalesce(max((pg_stat_get_replication_slot(slot_name)).spill_bytes), 0), has_function_privilege('pg_ls_replslotdir(text)', 'EXECUTE')
+		FROM pg_replication_slots WHERE slot_name = $1`, slotName).Scan(&walBytes, &totalSpillBytes, &canListFiles); err != nil || walBytes == nil {
+		return nil, err
+	}
+	// The counter never falls, but only transactions in the retained WAL have files, of about their size there.
+	spillBytes := min(totalSpillBytes, *walBytes)
+	if totalSpillBytes > 0 && canListFiles {
+		err := s.QueryRow(ctx, `SELECT coalesce(sum(size), 0)::bigint FROM pg_replication_slots, pg_ls_replslotdir(slot_name) WHERE slot_name = $1`, slotName).Scan(&spillBytes)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return new(*walBytes + spillBytes), nil
+}
+
 // enforceBudget returns the number of bytes that the slot retains.
 func (g *slotGuard) enforceBudget(ctx context.Context, s session) (int64, error) {
 	var databaseOID uint32
-	var retainedBytes *int64
 	if err := s.QueryRow(ctx, `SELECT oid FROM pg_database WHERE datname = current_database()`).Scan(&databaseOID); err != nil {
 		return 0, fmt.Errorf("read the database's OID: %w", err)
 	}
 	slotName := changelog.GetSlotName(databaseOID)
-	if err := s.QueryRow(ctx, `SELECT max(coalesce(pg_current_wal_lsn() - restart_lsn, 0))::bigint FROM pg_replication_slots WHERE slot_name = $1`,
-		slotName).Scan(&retainedBytes); err != nil {
+	retainedBytes, err := readSlotBytes(ctx, s, slotName)
+	if err != nil {
 		return 0, fmt.Errorf("read the replication slot: %w", err)
 	}
-	budget, isNeeded := g.fleet.getWALBudget(s.name)
+	budget, isNeeded := g.fleet.Inspector.getWALBudget(s.name)
 	// Without a quorum the mirror may lack a job, so only the budget applies.
 	if isNeeded || retainedBytes == nil || !g.fleet.store.IsAvailable() {
 		g.neededTime = time.Now()
@@ -76,7 +97,7 @@ func (g *slotGuard) enforceBudget(ctx context.Context, s session) (int64, error)
 	case time.Since(g.neededTime) < idleSlotTimeout:
 		return *retainedBytes, nil
 	}
-	err := pg.DropSlots(ctx, s.Conn, `SELECT pg_terminate_backend(active_pid, 500), @drop_slot@(slot_name) FROM pg_replication_slots WHERE slot_name = `+pg.QuoteLiteral(slotName))
+	err = pg.DropSlots(ctx, s.Conn, `SELECT pg_terminate_backend(active_pid, 500), @drop_slot@(slot_name) FROM pg_replication_slots WHERE slot_name = `+pg.QuoteLiteral(slotName))
 	if err != nil && !pg.HasCode(err, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
 		return *retainedBytes, fmt.Errorf("drop the replication slot: %w", err)
 	}
@@ -84,12 +105,12 @@ func (g *slotGuard) enforceBudget(ctx context.Context, s session) (int64, error)
 }
 
 // getWALBudget returns the smallest budget of the jobs that need the cell's slot, or the fleet's if there is none.
-func (f *Fleet) getWALBudget(name string) (budget int64, isNeeded bool) {
-	budget = f.store.GetSettings().GetWalBudgetBytes()
-	for _, tenant := range f.ListTenantsWithJob() {
+func (i *Inspector) getWALBudget(name string) (budget int64, isNeeded bool) {
+	budget = i.store.GetSettings().GetWalBudgetBytes()
+	for _, tenant := range i.tenants.ListTenantsWithJob() {
 		job := tenant.GetJob()
-		if f.awaitsReverseJob(job, name) || (authority.IsReplication(job) && job.GetSource() == name) {
-			if jobBudget := f.store.GetLimits(tenant.GetMove()).GetWalBudgetBytes(); !isNeeded || jobBudget < budget {
+		if i.awaitsReverseJob(job, name) || (authority.IsReplication(job) && job.GetSource() == name) {
+			if jobBudget := i.store.GetLimits(tenant.GetMove()).GetWalBudgetBytes(); !isNeeded || jobBudget < budget {
 				budget = jobBudget
 			}
 			isNeeded = true

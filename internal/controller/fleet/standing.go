@@ -34,13 +34,13 @@ func withStandingSessions(ctx context.Context) context.Context {
 
 // keepStandingSessions holds one session on each cell that a cutover can seal or activate, until ctx ends.
 // A sealed tenant's clients reconnect, and can take every free connection before its recovery starts.
-func (f *Fleet) keepStandingSessions(ctx context.Context) {
+func (c *Connector) keepStandingSessions(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	cancels := map[string]context.CancelFunc{}
 	for {
-		changed, neededCells := f.store.Tenants.Changed.GetChannel(), map[string]bool{}
-		for _, tenant := range f.ListTenantsWithJob() {
+		changed, neededCells := c.store.Tenants.Changed.GetChannel(), map[string]bool{}
+		for _, tenant := range c.tenants.ListTenantsWithJob() {
 			if job := tenant.GetJob(); job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD || job.GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE {
 				neededCells[job.GetSource()], neededCells[job.GetTarget()] = true, true
 			}
@@ -55,7 +55,7 @@ func (f *Fleet) keepStandingSessions(ctx context.Context) {
 			if cancels[name] == nil {
 				cellContext, cancel := context.WithCancel(ctx)
 				cancels[name] = cancel
-				workers.Go(func() { f.keepStandingSession(cellContext, name) })
+				workers.Go(func() { c.keepStandingSession(cellContext, name) })
 			}
 		}
 		if !authority.Wait(ctx, changed, standingCheckInterval) {
@@ -64,23 +64,23 @@ func (f *Fleet) keepStandingSessions(ctx context.Context) {
 	}
 }
 
-func (f *Fleet) keepStandingSession(ctx context.Context, name string) {
+func (c *Connector) keepStandingSession(ctx context.Context, name string) {
 	standing := make(standingSession, 1)
 	standing <- session{}
-	f.standingSessions.Store(name, standing)
+	c.standingSessions.Store(name, standing)
 	defer func() {
-		f.standingSessions.CompareAndDelete(name, standing)
+		c.standingSessions.CompareAndDelete(name, standing)
 		(<-standing).closeIfOpen()
 	}()
 	for openTime := (time.Time{}); ctx.Err() == nil; authority.Sleep(ctx, standingCheckInterval) {
 		if standing.isAlive(ctx) && time.Since(openTime) < standingLifetime {
 			continue
 		}
-		record := f.store.Cells.Get(name)
+		record := c.store.Cells.Get(name)
 		if record == nil {
 			continue
 		}
-		next, err := f.openCellSession(ctx, name, GetSessionDSN(record), keepAfterCancellation)
+		next, err := c.openCellSession(ctx, name, GetSessionDSN(record), keepAfterCancellation)
 		if err != nil {
 			slog.Debug("cannot open the session for recoveries", "cell", name, "error", err)
 			continue
@@ -116,8 +116,8 @@ func (standing standingSession) isAlive(ctx context.Context) bool {
 }
 
 // useStandingSession runs work in place of a connection that the cell has refused with refusal, which it returns if it cannot.
-func (f *Fleet) useStandingSession(ctx context.Context, name string, refusal error, work func(session) error) error {
-	value, _ := f.standingSessions.Load(name)
+func (c *Connector) useStandingSession(ctx context.Context, name string, refusal error, work func(session) error) error {
+	value, _ := c.standingSessions.Load(name)
 	standing, _ := value.(standingSession)
 	if standing == nil || ctx.Value(recoveryKey{}) == nil {
 		return refusal

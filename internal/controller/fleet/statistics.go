@@ -3,11 +3,14 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/controller/authority"
+	"github.com/cellshift/cellshift/internal/controller/connquota"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -19,6 +22,18 @@ const (
 	samplePages      = 400
 	estimateLifetime = 10 * time.Second
 )
+
+// Inspector describes the cells for operators and routers. It changes nothing.
+type Inspector struct {
+	store     *authority.Store
+	tenants   *TenantIndex
+	cells     *Connector
+	installer *Installer
+	quotas    *connquota.Service
+
+	mutex     sync.Mutex
+	estimates map[string]cachedEstimates
+}
 
 type activitySample struct {
 	time                        time.Time
@@ -52,6 +67,8 @@ func (a *activityMeter) sampleActivity(ctx context.Context, s session, updateSta
 // Estimate is a tenant's share of its cell.
 type Estimate struct {
 	Rows, SizeBytes, WritesPerSecond float64
+	// ResolutionBytes is set for the empty key only. The sample misses that many bytes of one table with a probability of 5%.
+	ResolutionBytes float64
 }
 
 type cachedEstimates struct {
@@ -62,17 +79,17 @@ type cachedEstimates struct {
 // EstimateTenants samples each owned table of a cell. A tenant's size is that of its rows and their part of the indexes, without free space. Its
 // write rate is its share of the rows written in the last minute, which counts a frequently updated row once, and a copied row for no tenant.
 // The caller must not modify the result.
-func (f *Fleet) EstimateTenants(ctx context.Context, name string) (map[domain.TenantKey]Estimate, error) {
-	f.mutex.Lock()
-	cached := f.estimates[name]
-	f.mutex.Unlock()
+func (i *Inspector) EstimateTenants(ctx context.Context, name string) (map[domain.TenantKey]Estimate, error) {
+	i.mutex.Lock()
+	cached := i.estimates[name]
+	i.mutex.Unlock()
 	if time.Since(cached.time) < estimateLifetime {
 		return cached.byTenant, nil
 	}
-	status := f.store.FleetStatus.Get().GetCells()[name]
+	status := i.store.FleetStatus.Get().GetCells()[name]
 	start, estimates := time.Now(), map[domain.TenantKey]Estimate{}
-	err := f.useCell(ctx, name, func(s session) error {
-		schema, err := f.ensureInstalled(ctx, s)
+	err := i.cells.useCell(ctx, name, func(s session) error {
+		schema, err := i.installer.ensureInstalled(ctx, s)
 		if err != nil {
 			return err
 		}
@@ -98,9 +115,9 @@ func (f *Fleet) EstimateTenants(ctx context.Context, name string) (map[domain.Te
 	}
 	// A cheap estimate is not cached, so that a small cell always shows current figures.
 	if time.Since(start) > 250*time.Millisecond {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		f.estimates[name] = cachedEstimates{time: time.Now(), byTenant: estimates}
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		i.estimates[name] = cachedEstimates{time: time.Now(), byTenant: estimates}
 	}
 	return estimates, nil
 }
@@ -115,6 +132,12 @@ func sampleTable(ctx context.Context, s session, table *tenancy.Table, recentTra
 		return err
 	}
 	fraction := min(1, samplePages/pageCount)
+	if fraction < 1 {
+		const missedPageBytes = 3 * 8192
+		unowned := estimates[""]
+		unowned.ResolutionBytes = max(unowned.ResolutionBytes, missedPageBytes/fraction*indexFactor)
+		estimates[""] = unowned
+	}
 	rows, _ := s.Query(ctx, pg.FormatSQL(`
 		SELECT sampled_row.tenant, count(*)::float8, (count(*) FILTER (WHERE row_age BETWEEN 0 AND $2::bigint))::float8,
 			(count(*) FILTER (WHERE row_age BETWEEN 0 AND $2::bigint AND (state = 'importing' OR epoch > 1 AND age(ownership.xmin) BETWEEN 0 AND row_age - 1)))::float8, sum(row_size)::float8
@@ -127,7 +150,7 @@ func sampleTable(ctx context.Context, s session, table *tenancy.Table, recentTra
 	_, err := pgx.ForEachRow(rows, []any{&key, &rowCount, &recentCount, &copiedCount, &byteCount}, func() error {
 		estimate := estimates[key]
 		estimates[key] = Estimate{
-			Rows: estimate.Rows + rowCount/fraction, SizeBytes: estimate.SizeBytes + byteCount/fraction*indexFactor,
+			ResolutionBytes: estimate.ResolutionBytes, Rows: estimate.Rows + rowCount/fraction, SizeBytes: estimate.SizeBytes + byteCount/fraction*indexFactor,
 			WritesPerSecond: estimate.WritesPerSecond + (recentCount-copiedCount)/fraction,
 		}
 		unowned := estimates[""]

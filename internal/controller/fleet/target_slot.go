@@ -6,12 +6,13 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
 	"github.com/cellshift/cellshift/internal/controller/authority"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const (
+	targetSlotStep     = "target slot"
 	targetSlotInterval = time.Second
 	// Each advance reads the log from the slot's restart position, which the server can move every 15 s.
 	slotAdvanceInterval = 15 * time.Second
@@ -25,26 +26,26 @@ const (
 // a slot waits for every write transaction of the server, so it must not be left to the cutover.
 func (m *monitor) runTargetSlotLoop(ctx context.Context) {
 	for authority.Sleep(ctx, checkInterval) {
-		if m.fleet.needsIdleSlot(m.name) {
-			m.reportStep(ctx, "target slot", m.maintainIdleSlot(ctx))
+		if m.fleet.Inspector.needsIdleSlot(m.name) {
+			m.reportStep(ctx, targetSlotStep, m.maintainIdleSlot(ctx))
 			authority.Sleep(ctx, targetSlotInterval)
+		} else {
+			m.reportStep(ctx, targetSlotStep, nil)
 		}
 	}
 }
 
 // maintainIdleSlot returns when the slot is not needed or has a reader.
 func (m *monitor) maintainIdleSlot(ctx context.Context) error {
-	connectContext, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	s, err := m.fleet.openCellSession(connectContext, m.name, m.dsn)
+	s, err := m.fleet.Cells.openCellSession(ctx, m.name, m.dsn)
 	if err != nil {
 		return err
 	}
 	defer pg.Close(s.Conn)
 	// A session on a primary that hangs is replaced at this timeout.
-	ctx, cancel = context.WithTimeout(ctx, maintenanceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 	defer cancel()
-	for advanceTime := time.Now(); m.fleet.needsIdleSlot(m.name); authority.Sleep(ctx, targetSlotInterval) {
+	for advanceTime := time.Now(); m.fleet.Inspector.needsIdleSlot(m.name); authority.Sleep(ctx, targetSlotInterval) {
 		incarnation, err := changelog.EnsureSlot(ctx, s.Conn)
 		if err == nil && time.Since(advanceTime) >= slotAdvanceInterval {
 			err = changelog.AdvanceIdleSlot(ctx, s.Conn, incarnation)
@@ -61,8 +62,8 @@ func (m *monitor) maintainIdleSlot(ctx context.Context) error {
 }
 
 // awaitsReverseJob reports whether job is a move to the cell, whose cutover may come soon.
-func (f *Fleet) awaitsReverseJob(job *authorityv1.Job, name string) bool {
-	return job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() == name && !isFarFromCutover(job.GetPhase(), f.store.GetReportedProgress(job))
+func (i *Inspector) awaitsReverseJob(job *authorityv1.Job, name string) bool {
+	return job.GetKind() == authorityv1.JobKind_JOB_KIND_FORWARD && job.GetTarget() == name && !isFarFromCutover(job.GetPhase(), i.store.GetReportedProgress(job))
 }
 
 func isFarFromCutover(phase cellshiftv1.Phase, progress *cellshiftv1.Progress) bool {
@@ -71,14 +72,14 @@ func isFarFromCutover(phase cellshiftv1.Phase, progress *cellshiftv1.Progress) b
 }
 
 // needsIdleSlot reports whether the cell is the target of an admitted move, and the source of no replication.
-func (f *Fleet) needsIdleSlot(name string) bool {
+func (i *Inspector) needsIdleSlot(name string) bool {
 	isTarget := false
-	for _, tenant := range f.ListTenantsWithJob() {
+	for _, tenant := range i.tenants.ListTenantsWithJob() {
 		job := tenant.GetJob()
 		if authority.IsReplication(job) && job.GetSource() == name {
 			return false
 		}
-		isTarget = isTarget || f.awaitsReverseJob(job, name) && !job.GetNeedsAdmission()
+		isTarget = isTarget || i.awaitsReverseJob(job, name) && !job.GetNeedsAdmission()
 	}
-	return isTarget && f.store.IsAvailable()
+	return isTarget && i.store.IsAvailable()
 }

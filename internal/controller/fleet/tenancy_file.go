@@ -7,16 +7,16 @@ import (
 	"fmt"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 const readTenancyFileSQL = "SELECT convert_from(content, 'UTF8') FROM cellshift.tenancy_file"
 
 // saveTenancyFile copies the authority's file to the cell. s holds the installation lock.
-func (f *Fleet) saveTenancyFile(ctx context.Context, s session) error {
-	entry, err := f.store.Tenancy.Read(ctx)
+func (i *Installer) saveTenancyFile(ctx context.Context, s session) error {
+	entry, err := i.store.Tenancy.Read(ctx)
 	if err != nil {
 		return err
 	}
@@ -38,9 +38,9 @@ func checkRulesKept(ctx context.Context, s session, schema *tenancy.Schema) erro
 }
 
 // checkFirstCellRules compares a file that `tenancy apply` had no cell to check against with the one that the database of s has saved.
-func (f *Fleet) checkFirstCellRules(ctx context.Context, s session, schema *tenancy.Schema) error {
+func (i *Installer) checkFirstCellRules(ctx context.Context, s session, schema *tenancy.Schema) error {
 	saved, err := fence.ReadTenancyFile(ctx, s.Conn)
-	if err != nil || saved == nil || len(f.listDSNs()) > 0 || bytes.Equal(saved, f.store.Tenancy.Get().GetContent()) {
+	if err != nil || saved == nil || len(i.cells.listDSNs()) > 0 || bytes.Equal(saved, i.store.Tenancy.Get().GetContent()) {
 		return err
 	}
 	if err := checkRulesKept(ctx, s, schema); err != nil {

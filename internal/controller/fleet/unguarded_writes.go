@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
-	"github.com/cellshift/cellshift/internal/fence"
 )
 
 const (
@@ -39,11 +39,11 @@ func (m *monitor) sampleUnguardedWrites(ctx context.Context, s session) error {
 }
 
 // ListWarnings describes the tenant's recent unguarded writes on its owner, its move's target and its old copies.
-func (f *Fleet) ListWarnings(tenant authority.Tenant) (warnings []string) {
+func (i *Inspector) ListWarnings(tenant authority.Tenant) (warnings []string) {
 	cells := slices.Concat(tenant.GetRetainedCells(), []string{tenant.GetCell(), tenant.GetJob().GetTarget()})
 	slices.Sort(cells)
 	for _, name := range slices.Compact(cells) {
-		write := f.store.FleetStatus.Get().GetCells()[name].GetUnguardedWrites()[string(tenant.Key)]
+		write := i.store.FleetStatus.Get().GetCells()[name].GetUnguardedWrites()[string(tenant.Key)]
 		switch timeText := write.GetTime().AsTime().Format(time.TimeOnly + " MST"); {
 		case write == nil:
 		case write.GetIsRefused():

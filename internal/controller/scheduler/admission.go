@@ -11,7 +11,7 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/fleet"
-	"github.com/cellshift/cellshift/internal/mover/preflight"
+	"github.com/cellshift/cellshift/internal/preflight"
 )
 
 const (
@@ -39,7 +39,7 @@ func (s *Scheduler) startAdmission(ctx context.Context, tenant authority.Tenant,
 		}
 		if _, err := s.store.UpdateTenant(ctx, tenant.Key, func(tenant authority.Tenant) error {
 			if failure == nil {
-				tenant.AdmitJob(jobID, isolatedCell)
+				tenant.AcceptJob(jobID, isolatedCell)
 			} else {
 				tenant.RejectJob(jobID, failure.Error(), errors.Is(failure, authority.ErrInvalidState) || errors.Is(failure, authority.ErrNotFound))
 			}
@@ -75,7 +75,7 @@ func (s *Scheduler) prepareCells(ctx context.Context, tenant authority.Tenant) (
 		return "", nil // The move was aborted during the plan.
 	}
 	if !tenant.GetJob().GetIsIsolating() { // Otherwise this job can have created the database.
-		if err := s.fleet.CheckIsolatedDatabase(ctx, target, tenant.Key); err != nil {
+		if err := s.fleet.Admin.CheckIsolatedDatabase(ctx, target, tenant.Key); err != nil {
 			return "", err
 		}
 	}
@@ -84,7 +84,7 @@ func (s *Scheduler) prepareCells(ctx context.Context, tenant authority.Tenant) (
 			return "", err
 		}
 	}
-	isolatedCell, err = s.fleet.AddIsolatedCell(ctx, tenant.GetCell(), target, tenant.Key)
+	isolatedCell, err = s.fleet.Admin.AddIsolatedCell(ctx, tenant.GetCell(), target, tenant.Key)
 	if err != nil {
 		return "", err
 	}
@@ -95,7 +95,7 @@ func (s *Scheduler) checkCells(ctx context.Context, tenant authority.Tenant, tar
 	if err := tenant.CheckMovable(target); err != nil {
 		return err
 	}
-	if err := s.fleet.CheckAcceptsTenants(target); err != nil {
+	if err := s.fleet.Cells.CheckAcceptsTenants(target); err != nil {
 		return err
 	}
 	if err := s.fleet.CheckConnections(tenant.GetCell(), target); err != nil {
@@ -103,7 +103,7 @@ func (s *Scheduler) checkCells(ctx context.Context, tenant authority.Tenant, tar
 	}
 	ctx, cancel := context.WithTimeout(ctx, cellCheckTimeout)
 	defer cancel()
-	return s.fleet.CheckCells(ctx, tenant, target)
+	return s.fleet.Registrar.CheckCells(ctx, tenant, target)
 }
 
 // PlanMove has a mover run the preflight checks, because they read the tenant's rows.
@@ -119,7 +119,7 @@ func (s *Scheduler) relayPlan(ctx context.Context, tenant authority.Tenant, targ
 	defer func() { _ = s.store.Plans.Delete(context.WithoutCancel(ctx), id) }() // RemoveExpiredRecords repeats it.
 	for lastMoverTime := time.Now(); ; {
 		changed := s.store.Plans.Changed.GetChannel()
-		job, movers := s.store.Plans.Get(id), s.listLiveMovers(s.fleet.ListTenantsWithJob())
+		job, movers := s.store.Plans.Get(id), s.listLiveMovers(s.fleet.Tenants.ListTenantsWithJob())
 		switch mover := movers.selectLeastLoaded(); {
 		case job.GetError() != "":
 			return nil, errors.New(job.GetError())

@@ -10,8 +10,10 @@ import (
 	"slices"
 	"time"
 
+	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
-	"github.com/cellshift/cellshift/internal/latency"
+	"github.com/cellshift/cellshift/internal/util/latency"
 )
 
 const (
@@ -19,8 +21,8 @@ const (
 	trimInterval    = time.Hour
 	// The number of audit events and of earlier moves that are kept.
 	historyLength = 100_000
-	// The number of finished jobs whose per-table progress is kept.
-	tableProgressCount = 128
+	// The number of finished jobs whose per-table progress is kept in memory, and after those for reports.
+	tableProgressCount, earlierTableProgressCount = 128, 4096
 	// A plan's controller deletes it, unless that controller has died.
 	finishedPlanTimeout, planTimeout = time.Minute, 24 * time.Hour
 )
@@ -46,20 +48,29 @@ func (s *Scheduler) RemoveExpiredRecords(ctx context.Context) {
 			}
 		}
 		tables := s.store.TableProgress.List()
-		for _, tenant := range s.fleet.ListTenantsWithJob() {
+		for _, tenant := range s.fleet.Tenants.ListTenantsWithJob() {
 			delete(tables, tenant.GetJob().GetId())
 		}
 		oldestFirst := slices.SortedFunc(maps.Keys(tables), func(a, b string) int { return cmp.Compare(tables[a].Revision, tables[b].Revision) })
 		for _, key := range oldestFirst[:max(0, len(tables)-tableProgressCount)] {
-			logCleanupError(ctx, s.store.TableProgress.Delete(ctx, key))
+			logCleanupError(ctx, s.archiveTableProgress(ctx, key, tables[key].Value))
 		}
 		s.startAutomaticPurges(ctx)
 		if time.Since(trimTime) > trimInterval {
 			trimTime = time.Now()
 			logCleanupError(ctx, s.store.AuditEvents.Trim(ctx, historyLength))
 			logCleanupError(ctx, s.store.EarlierMoves.Trim(ctx, historyLength))
+			logCleanupError(ctx, s.store.EarlierTableProgress.Trim(ctx, earlierTableProgressCount))
 		}
 	}
+}
+
+func (s *Scheduler) archiveTableProgress(ctx context.Context, jobID string, progress *authorityv1.TableProgressList) error {
+	tables := slices.DeleteFunc(slices.Clone(progress.GetTables()), func(table *cellshiftv1.TableProgress) bool { return table.GetRowsCopied() == 0 })
+	if err := s.store.EarlierTableProgress.Put(ctx, authority.NewTimeKey(time.Now(), jobID), &authorityv1.TableProgressList{Tables: tables}); err != nil {
+		return err
+	}
+	return s.store.TableProgress.Delete(ctx, jobID)
 }
 
 // startAutomaticPurges applies the setting auto-purge. The setting is off by default because it deletes data. Turn it on
@@ -68,7 +79,7 @@ func (s *Scheduler) startAutomaticPurges(ctx context.Context) {
 	if !s.store.GetSettings().GetAutoPurge() {
 		return
 	}
-	for _, tenant := range s.fleet.ListTenantsWithOldCopy() {
+	for _, tenant := range s.fleet.Tenants.ListTenantsWithOldCopy() {
 		if !tenant.IsPurgeDue(time.Now()) {
 			continue
 		}

@@ -3,13 +3,14 @@ package scheduler
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 const (
@@ -62,6 +63,10 @@ func forecastMove(move *cellshiftv1.Move, now, deadline time.Time, isWindowOpenA
 	}
 	readyTime := now.Add(time.Duration(secondsLeft * float64(time.Second)))
 	finishTime := readyTime
+	if window := move.GetOptions().GetCutoverWindow(); window != nil && !move.GetCutoverRequested() {
+		isWindowOpenAt = func(timestamp time.Time) bool { return authority.ContainsTime(window, timestamp) }
+		finishTime = slices.MaxFunc([]time.Time{readyTime, window.GetStartTime().AsTime()}, time.Time.Compare)
+	}
 	for !isManual && !move.GetCutoverRequested() && !isWindowOpenAt(finishTime) && finishTime.Sub(readyTime) < windowPeriod {
 		finishTime = finishTime.Truncate(time.Minute).Add(time.Minute)
 	}

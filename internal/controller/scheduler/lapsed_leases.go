@@ -21,12 +21,12 @@ func (s *Scheduler) endLapsedTransactions(ctx context.Context) {
 			tenant := s.store.GetTenant(key)
 			return tenant.GetJob() == nil || tenant.GetGeneration() != generation
 		})
-		for _, tenant := range s.fleet.ListTenantsWithJob() {
+		for _, tenant := range s.fleet.Tenants.ListTenantsWithJob() {
 			job := tenant.GetJob()
-			if _, hasEnded := endedGenerations[tenant.Key]; hasEnded || job.GetMover() != nil || job.GetNeedsAdmission() || tenant.GetCutover() != nil || s.fleet.IsUnreachable(job.GetTarget()) {
+			if _, hasEnded := endedGenerations[tenant.Key]; hasEnded || job.GetMover() != nil || job.GetNeedsAdmission() || tenant.GetCutover() != nil || s.fleet.Cells.IsUnreachable(job.GetTarget()) {
 				continue
 			}
-			if err := s.fleet.EndMoverTransactions(ctx, tenant); err != nil {
+			if err := s.fleet.Recovery.EndMoverTransactions(ctx, tenant); err != nil {
 				slog.Debug("cannot end the transactions of a lapsed lease yet", "tenant", tenant.Key, "error", err)
 				continue
 			}

@@ -16,7 +16,7 @@ func (s *Scheduler) IsMigrating() bool {
 
 // FindUnpausedTenant returns a tenant that is in a cutover, whose isolated cell is being created, or whose mover has not reported a pause. A silent mover soon loses its job.
 func (s *Scheduler) FindUnpausedTenant() (key domain.TenantKey, isFound bool) {
-	for _, tenant := range s.fleet.ListTenantsWithJob() {
+	for _, tenant := range s.fleet.Tenants.ListTenantsWithJob() {
 		job := tenant.GetJob()
 		if tenant.GetCutover() != nil || job.GetNeedsAdmission() && job.GetIsIsolating() ||
 			authority.IsReplication(job) && job.GetMover() != nil && !s.store.GetReportedProgress(job).GetIsPaused() {

@@ -27,6 +27,7 @@ type moverState struct {
 	isDraining     bool
 	load           int
 	createRevision int64
+	connectivity   *cellshiftv1.CellConnectivity
 }
 
 // moverSet holds the live movers by name.
@@ -38,7 +39,7 @@ func (s *Scheduler) listLiveMovers(running []authority.Tenant) moverSet {
 	for _, entry := range s.store.Movers.List() {
 		name := entry.Value.GetId().GetName()
 		if other := movers[name]; s.store.GetAge(entry.ObserveTime) < LeaseTimeout && (other == nil || other.createRevision < entry.CreateRevision) {
-			movers[name] = &moverState{id: entry.Value.GetId(), isDraining: s.store.MoverDrains.Get(name).GetDraining(), createRevision: entry.CreateRevision}
+			movers[name] = &moverState{id: entry.Value.GetId(), isDraining: s.store.MoverDrains.Get(name).GetDraining(), createRevision: entry.CreateRevision, connectivity: entry.Value.GetConnectivity()}
 		}
 	}
 	for _, tenant := range running {
@@ -64,16 +65,20 @@ func (movers moverSet) findMover(id *authorityv1.MoverId) *moverState {
 }
 
 // SelectGlobalMover returns the mover that replicates the global tables, or nil. It is the oldest
-// live one, so a new mover causes no handover. A draining mover has the job only if all are draining.
+// live one, so a new mover causes no handover, unless another reaches more cells. A draining mover has the job only if all are draining.
 func (s *Scheduler) SelectGlobalMover() *authorityv1.MoverId {
 	var best *moverState
-	for _, mover := range s.listLiveMovers(nil) {
+	movers := s.listLiveMovers(nil)
+	for _, mover := range movers {
 		if best == nil || best.isDraining && !mover.isDraining || best.isDraining == mover.isDraining && mover.createRevision < best.createRevision {
 			best = mover
 		}
 	}
 	if best == nil {
 		return nil
+	}
+	if len(best.connectivity.GetUnreachableCells()) > 0 {
+		best = movers.selectConnected(best, s.listGlobalCells())
 	}
 	return best.id
 }
@@ -93,28 +98,34 @@ func (movers moverSet) selectLeastLoaded() *moverState {
 func (s *Scheduler) assignJobs(running []authority.Tenant) []transition {
 	movers := s.listLiveMovers(running)
 	bySource := map[string][]authority.Tenant{}
-	for _, tenant := range running {
+	for _, tenant := range limitPurges(running, s.store.GetSettings().GetMaxMovesPerSource()) {
 		if job := tenant.GetJob(); !job.GetNeedsAdmission() {
 			bySource[job.GetSource()] = append(bySource[job.GetSource()], tenant)
 		}
 	}
 	var transitions []transition
 	for _, source := range slices.Sorted(maps.Keys(bySource)) {
-		selected := movers.selectForSource(bySource[source])
+		replications := slices.DeleteFunc(slices.Clone(bySource[source]), func(tenant authority.Tenant) bool { return !authority.IsReplication(tenant.GetJob()) })
+		selected := movers.selectForSource(replications, s.listReachableCells(replications...))
 		for _, tenant := range bySource[source] {
 			job := tenant.GetJob()
 			current := movers.findMover(job.GetMover())
+			holder := cmp.Or(selected, current)
+			if !authority.IsReplication(job) {
+				if current != nil && !current.isDraining {
+					holder = current
+				}
+				holder = movers.selectConnected(holder, s.listReachableCells(tenant))
+			}
 			var next *authorityv1.MoverId
 			switch {
-			case tenant.GetCutover() != nil:
+			case tenant.GetCutover() != nil, current != nil && current == holder:
 				continue
-			case current != nil && (current == selected || selected == nil || (!authority.IsReplication(job) && !current.isDraining)):
+			case job.GetMover() == nil && (holder == nil || !s.isRetryDue(tenant)):
 				continue
-			case job.GetMover() == nil && (selected == nil || !s.isRetryDue(tenant)):
-				continue
-			case selected != nil:
-				next = selected.id
-				selected.load += getWeight(job)
+			case holder != nil:
+				next = holder.id
+				holder.load += getWeight(job)
 			}
 			progress := s.store.GetReportedProgress(job)
 			transitions = append(transitions, transition{tenant.Key, func(tenant authority.Tenant) { tenant.AssignJob(job, next, progress) }})
@@ -123,12 +134,33 @@ func (s *Scheduler) assignJobs(running []authority.Tenant) []transition {
 	return transitions
 }
 
-// selectForSource prefers the mover that reads the source's slot. It stays with a draining one during a cutover.
-func (movers moverSet) selectForSource(tenants []authority.Tenant) *moverState {
+// limitPurges returns running without the unassigned purges that would exceed maxCount on their cell.
+func limitPurges(running []authority.Tenant, maxCount int32) []authority.Tenant {
+	isPurge := func(tenant authority.Tenant) bool {
+		return tenant.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_PURGE && !tenant.GetMove().GetPaused()
+	}
+	counts := map[string]int32{}
+	for _, tenant := range running {
+		if isPurge(tenant) && tenant.GetJob().GetMover() != nil {
+			counts[tenant.GetJob().GetTarget()]++
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(running), func(tenant authority.Tenant) bool {
+		// A job that has failed waits for its retry, and must not take another's turn meanwhile.
+		if job := tenant.GetJob(); !isPurge(tenant) || job.GetMover() != nil || job.GetFailureCount() > 0 {
+			return false
+		}
+		counts[tenant.GetJob().GetTarget()]++
+		return counts[tenant.GetJob().GetTarget()] > maxCount
+	})
+}
+
+// selectForSource prefers the mover that reads the source's slot. During a cutover it stays with one that is draining, or cannot reach cells.
+func (movers moverSet) selectForSource(replications []authority.Tenant, cells []string) *moverState {
 	var selected *moverState
-	for _, tenant := range tenants {
+	for _, tenant := range replications {
 		mover := movers.findMover(tenant.GetJob().GetMover())
-		if mover == nil || !authority.IsReplication(tenant.GetJob()) {
+		if mover == nil {
 			continue
 		}
 		if tenant.GetCutover() != nil {
@@ -138,7 +170,7 @@ func (movers moverSet) selectForSource(tenants []authority.Tenant) *moverState {
 			selected = mover
 		}
 	}
-	return cmp.Or(selected, movers.selectLeastLoaded())
+	return movers.selectConnected(cmp.Or(selected, movers.selectLeastLoaded()), cells)
 }
 
 // ListMovers returns the live movers, and the dead ones that are draining or still hold a job.
@@ -156,7 +188,7 @@ func (s *Scheduler) ListMovers() []*cellshiftv1.Mover {
 	for name := range s.store.MoverDrains.List() {
 		get(name).Draining = true
 	}
-	for _, tenant := range s.fleet.ListTenantsWithJob() {
+	for _, tenant := range s.fleet.Tenants.ListTenantsWithJob() {
 		if mover := tenant.GetJob().GetMover(); mover != nil {
 			get(mover.GetName()).JobCount++
 		}
@@ -174,7 +206,7 @@ const (
 
 // RecordHeartbeat renews a mover's lease and stores its progress, where every controller can read it.
 func (s *Scheduler) RecordHeartbeat(ctx context.Context, request *cellshiftv1.HeartbeatRequest) error {
-	record := &authorityv1.Mover{Id: &authorityv1.MoverId{Name: request.GetMover(), Incarnation: request.GetIncarnation()}, ObservedCells: request.GetObservedCells()}
+	record := &authorityv1.Mover{Id: &authorityv1.MoverId{Name: request.GetMover(), Incarnation: request.GetIncarnation()}, ObservedCells: request.GetObservedCells(), Connectivity: request.GetConnectivity()}
 	key := authority.GetMoverKey(record.GetId())
 	if request.GetStopping() {
 		return s.store.Movers.Delete(ctx, key)

@@ -16,11 +16,11 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/controller/fleet"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
+	"github.com/cellshift/cellshift/internal/util/backoff"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const (
@@ -58,7 +58,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 	for {
 		changed := s.store.Tenants.Changed.GetChannel()
 		if s.store.IsAvailable() {
-			running := s.fleet.ListTenantsWithJob()
+			running := s.fleet.Tenants.ListTenantsWithJob()
 			for _, tenant := range running {
 				if tenant.GetJob().GetNeedsAdmission() && s.isRetryDue(tenant) {
 					s.startAdmission(ctx, tenant, &workers)
@@ -127,7 +127,7 @@ func (s *Scheduler) countUsage(running []authority.Tenant) *usage {
 
 func (s *Scheduler) getUnreachableCell(move *cellshiftv1.Move) string {
 	for _, name := range []string{move.GetSource(), move.GetTarget()} {
-		if s.fleet.IsUnreachable(name) {
+		if s.fleet.Cells.IsUnreachable(name) {
 			return name
 		}
 	}
@@ -159,7 +159,7 @@ func (s *Scheduler) getQueueReason(tenant authority.Tenant, used *usage, setting
 // dequeueMoves starts moves in order of priority and then of age. One that cannot start is skipped.
 func (s *Scheduler) dequeueMoves(running []authority.Tenant) []transition {
 	used, settings := s.countUsage(running), s.store.GetSettings()
-	queued := slices.DeleteFunc(s.fleet.ListQueuedTenants(), func(tenant authority.Tenant) bool { return s.getQueueReason(tenant, used, settings) != "" })
+	queued := slices.DeleteFunc(s.fleet.Tenants.ListQueuedTenants(), func(tenant authority.Tenant) bool { return s.getQueueReason(tenant, used, settings) != "" })
 	slices.SortFunc(queued, func(a, b authority.Tenant) int {
 		return cmp.Or(
 			cmp.Compare(b.GetMove().GetOptions().GetPriority(), a.GetMove().GetOptions().GetPriority()),
@@ -210,7 +210,7 @@ func (s *Scheduler) endReverseJobs(running []authority.Tenant) []transition {
 // postponeReleases keeps an unreachable previous owner from delaying a move between two other cells.
 func (s *Scheduler) postponeReleases(running []authority.Tenant) (transitions []transition) {
 	for _, tenant := range running {
-		if job := tenant.GetJob(); tenant.IsQueuedBehindRelease() && s.fleet.IsUnreachable(job.GetTarget()) {
+		if job := tenant.GetJob(); tenant.IsQueuedBehindRelease() && s.fleet.Cells.IsUnreachable(job.GetTarget()) {
 			transitions = append(transitions, transition{tenant.Key, func(current authority.Tenant) { current.PostponeRelease(job.GetId()) }})
 		}
 	}

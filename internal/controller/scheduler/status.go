@@ -22,14 +22,17 @@ type StatusView struct {
 
 // NewStatusView returns a view of the present, for one response.
 func (s *Scheduler) NewStatusView() StatusView {
-	return StatusView{scheduler: s, used: s.countUsage(s.fleet.ListTenantsWithJob()), settings: s.store.GetSettings(), movers: s.listLiveMovers(nil)}
+	return StatusView{scheduler: s, used: s.countUsage(s.fleet.Tenants.ListTenantsWithJob()), settings: s.store.GetSettings(), movers: s.listLiveMovers(nil)}
 }
 
 // GetMove returns a tenant's latest move as operators see it. The tenant must have one.
 func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cellshiftv1.Move {
 	move, job := proto.CloneOf(tenant.GetMove()), tenant.GetJob()
 	move.Owner, move.RetainedCells = tenant.GetRoutedCell(), slices.Clone(tenant.GetRetainedCells())
-	move.Warnings = v.scheduler.fleet.ListWarnings(tenant)
+	if !authority.IsCutoverRequested(move) {
+		move.CutoverRequested, move.CutoverRequestExpireTime = false, nil
+	}
+	move.Warnings = v.scheduler.fleet.Inspector.ListWarnings(tenant)
 	for _, audit := range tenant.GetCopyAudits() {
 		move.CopyAudits = append(move.CopyAudits, proto.CloneOf(audit))
 	}
@@ -52,6 +55,9 @@ func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cells
 		move.Progress.RowsDeleted += reported.GetRowsDeleted()
 	default:
 	}
+	for _, failure := range move.Progress.GetFailedAnalyses() {
+		move.Warnings = append(move.Warnings, "the move could not complete the statistics of "+failure+"; run ANALYZE on that table of cell "+move.GetTarget())
+	}
 	if includesTables {
 		move.Progress.Tables = v.scheduler.store.TableProgress.Get(move.Progress.GetJobId()).GetTables()
 	}
@@ -65,6 +71,7 @@ func (v StatusView) GetMove(tenant authority.Tenant, includesTables bool) *cells
 // clearInstantaneousFigures keeps the counts of an outdated report, and marks the rest as unknown.
 func clearInstantaneousFigures(progress *cellshiftv1.Progress) {
 	progress.LagMs, progress.RetainedWalBytes, progress.RowsPerSecond, progress.BytesPerSecond, progress.EtaSeconds = 0, 0, 0, 0, 0
+	progress.Gate, progress.BackPressure = "", &cellshiftv1.BackPressure{TotalMs: progress.GetBackPressure().GetTotalMs()}
 }
 
 // describeOutage returns what keeps the tenant's job from running, or "".
@@ -102,7 +109,7 @@ const maxUnreportedLag = 10 * time.Second
 
 func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1.Progress) string {
 	s, move, job := v.scheduler, tenant.GetMove(), tenant.GetJob()
-	isReady, lockWait := move.GetPhase() == cellshiftv1.Phase_PHASE_READY, s.fleet.DescribeLockWait(job.GetSource(), job.GetTarget())
+	isReady, lockWait := move.GetPhase() == cellshiftv1.Phase_PHASE_READY, s.fleet.Inspector.DescribeLockWait(job.GetSource(), job.GetTarget())
 	switch outage := v.describeOutage(tenant); {
 	case job.GetFailure() != "":
 		return "a retry after this failure: " + job.GetFailure()
@@ -110,6 +117,8 @@ func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1
 		return s.getQueueReason(tenant, v.used, v.settings)
 	case outage != "":
 		return outage
+	case job.GetKind() == authorityv1.JobKind_JOB_KIND_PURGE && job.GetMover() == nil:
+		return "its turn among the purges on cell " + job.GetTarget()
 	case job.GetNeedsAdmission() && time.Since(s.store.Tenants.GetEntry(string(tenant.Key)).ObserveTime) > time.Second:
 		return "the checks of both cells"
 	case tenant.IsAuditingCopy() && reported.GetWaitingFor() != "":
@@ -122,14 +131,36 @@ func (v StatusView) getWaitingFor(tenant authority.Tenant, reported *cellshiftv1
 		return lockWait
 	case isReady && s.store.Cells.Get(move.GetTarget()).GetDraining():
 		return "`cellshift cell drain " + move.GetTarget() + " --cancel`"
-	case isReady && !tenant.IsCutoverAllowed(true):
-		return "`cellshift move cutover`"
 	case isReady && !tenant.IsCutoverAllowed(s.IsWindowOpen()):
-		return "a cutover window"
+		return describeMissingPermission(move.GetOptions())
+	case isReady && authority.IsHeldByHook(move, v.settings):
+		return describeHook(move.GetCutoverHook())
 	case isReady && reported.GetLagMs() > float64(maxUnreportedLag.Milliseconds()):
 		return "the target to catch up: a round or a check of the cutover is slow, as on an overloaded cell"
 	default:
 		return ""
+	}
+}
+
+func describeMissingPermission(options *cellshiftv1.MoveOptions) string {
+	switch window := options.GetCutoverWindow(); {
+	case options.GetCutover() == cellshiftv1.CutoverMode_CUTOVER_MODE_MANUAL:
+		return "`cellshift move cutover`"
+	case window != nil && time.Now().After(window.GetEndTime().AsTime()):
+		return "`cellshift move limits --cutover-between` or `cellshift move cutover`, because its window has ended"
+	default:
+		return "a cutover window"
+	}
+}
+
+func describeHook(hook *cellshiftv1.CutoverHookStatus) string {
+	switch {
+	case hook.GetState() == cellshiftv1.CutoverHookState_CUTOVER_HOOK_STATE_TIMED_OUT:
+		return "`cellshift move cutover`, with --skip-hook or without, because the cutover hook has timed out: " + hook.GetRefusal()
+	case hook.GetRefusal() != "":
+		return "the cutover hook: " + hook.GetRefusal()
+	default:
+		return "the cutover hook"
 	}
 }
 

@@ -19,8 +19,8 @@ import (
 	"github.com/cellshift/cellshift/internal/local/postgres"
 	"github.com/cellshift/cellshift/internal/local/workload"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/pginstall"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/pg/pginstall"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 const (
@@ -109,8 +109,8 @@ func (r *runner) startCluster(ctx context.Context, directory string) error {
 	return err
 }
 
-func (r *runner) listAppDSNs() []domain.DSN {
-	return []domain.DSN{r.cluster.GetAppDSN(sourceNumber), r.cluster.GetAppDSN(targetNumber)}
+func (r *runner) listUnguardedDSNs() []domain.DSN {
+	return []domain.DSN{r.cluster.GetUnguardedDSN(sourceNumber), r.cluster.GetUnguardedDSN(targetNumber)}
 }
 
 func (r *runner) seedCells(ctx context.Context) error {
@@ -121,7 +121,7 @@ func (r *runner) seedCells(ctx context.Context) error {
 	r.tenant = r.dataset.MovingTenants[0]
 	r.printStep("Loading tenant %s into cell-1 (%s rows in %d tables), and %d other tenants into each cell",
 		r.tenant, textformat.FormatCount(r.RowCount), r.TableCount, neighbourCount)
-	return r.dataset.Seed(ctx, r.listAppDSNs())
+	return r.dataset.Seed(ctx, r.listUnguardedDSNs())
 }
 
 func (r *runner) registerCells(ctx context.Context) error {
@@ -134,6 +134,10 @@ func (r *runner) registerCells(ctx context.Context) error {
 		if _, err := r.api.Operator.AddCell(ctx, request); err != nil {
 			return fmt.Errorf("add %s: %w", request.GetName(), err)
 		}
+	}
+	r.printStep("Guarding the application's role: cellshift tenancy apply, with guarded_roles")
+	if _, err := r.api.Operator.ApplyTenancy(ctx, &cellshiftv1.ApplyTenancyRequest{File: r.dataset.GetGuardedTenancyFile()}); err != nil {
+		return fmt.Errorf("apply guarded_roles: %w", err)
 	}
 	return nil
 }
@@ -184,7 +188,7 @@ func (r *runner) moveUnderLoad(ctx context.Context) (*Result, error) {
 	}
 
 	r.printStep("Checking what every client sent and received against the rows on both cells")
-	observed.report, err = r.traffic.Check(ctx, r.listAppDSNs())
+	observed.report, err = r.traffic.Check(ctx, r.listUnguardedDSNs())
 	if err != nil {
 		return nil, err
 	}

@@ -7,14 +7,14 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// isWritableOnSource rewrites the tenant's root row unchanged, bypassing the routers
+// isWritableOnSource rewrites the tenant's root row unchanged, bypassing the routers and the guard,
 // like an application server with a stale route. It reports whether the fence allowed it.
 func (r *runner) isWritableOnSource(ctx context.Context) (bool, error) {
-	conn, err := pg.Connect(ctx, r.cluster.GetAppDSN(sourceNumber))
+	conn, err := pg.Connect(ctx, r.cluster.GetUnguardedDSN(sourceNumber))
 	if err != nil {
 		return false, err
 	}

@@ -8,7 +8,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/local/history"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 // maxWriteWait is the longest time for which a cutover may delay a write.
@@ -56,9 +56,9 @@ func newResult(observed observations) *Result {
 				isFreeOf(history.LostWrite, history.DuplicateWrite, history.UnexplainedState, history.MissingRow, history.CorruptRow),
 			},
 			{
-				"At most one cell accepted writes at a time, and the cutover paused them for under 5 s",
+				"At most one cell accepted writes at a time, and no write of the tenant waited for 5 s",
 				isFreeOf(history.TwoOwners, history.RefusedWrite) && !observed.isWritableAfterMove &&
-					move.GetPauseMs() < convertToMilliseconds(maxWriteWait),
+					move.GetPauseMs() < convertToMilliseconds(maxWriteWait) && observed.summary.Writes.Max < maxWriteWait,
 			},
 			{"No client read data older than it had written or read", isFreeOf(history.StaleRead)},
 			{
@@ -102,4 +102,7 @@ func (r *Result) WriteText(out io.Writer) {
 		textformat.FormatCount(r.RowsCopied), textformat.FormatMilliseconds(r.MoveMilliseconds), textformat.FormatMilliseconds(r.PauseMilliseconds))
 	fmt.Fprintf(out, "The tenant's slowest write of the whole run took %s and its slowest read %s; %d requests had to be retried.\n",
 		textformat.FormatMilliseconds(r.MaxWriteStall), textformat.FormatMilliseconds(r.MaxReadStall), r.RetriedRequestCount)
+	if limit := convertToMilliseconds(maxWriteWait); r.MaxWriteStall >= limit && r.PauseMilliseconds < limit {
+		fmt.Fprintln(out, "That write waited for longer than the cutover paused. If this machine was overloaded, repeat the demo with a lower --writes.")
+	}
 }

@@ -105,6 +105,7 @@ type Operation struct {
 	Key      RowKey
 	Table    TableIndex
 	Group    GroupIndex
+	Router   uint16 // The index of the client's router or proxy.
 	Kind     Kind
 	Class    RequestClass
 	Outcome  Outcome

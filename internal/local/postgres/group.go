@@ -20,7 +20,7 @@ import (
 	"github.com/cellshift/cellshift/internal/local/freeport"
 	"github.com/cellshift/cellshift/internal/local/process"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/pginstall"
+	"github.com/cellshift/cellshift/internal/pg/pginstall"
 )
 
 // GroupOptions describes a primary and its standbys.

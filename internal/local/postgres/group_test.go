@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/pginstall"
+	"github.com/cellshift/cellshift/internal/pg/pginstall"
 )
 
 func TestMain(m *testing.M) { pgtest.Main(m) }

@@ -11,9 +11,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/local/history"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/backoff"
 )
 
 const (
@@ -80,7 +80,7 @@ func (client *client) runRequest(ctx context.Context, request request, intended 
 	operations := make([]history.Operation, len(request.steps))
 	for index, step := range request.steps {
 		operations[index] = history.Operation{
-			Intended: intended, Group: client.group.Index, Kind: step.kind, Class: request.class, Table: step.row.table.index,
+			Intended: intended, Group: client.group.Index, Router: uint16(client.session.routerIndex), Kind: step.kind, Class: request.class, Table: step.row.table.index,
 			Key: history.RowKey{Tenant: tenant, Number: step.row.number}, Token: 1 + rand.Int64N(tokenLimit),
 		}
 	}

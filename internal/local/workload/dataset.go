@@ -16,6 +16,8 @@ import (
 const (
 	BytesPerRow                = 470
 	BytesPerRowWithForeignKeys = 510 // With Options.ForeignKeys and Options.UUIDKeys, in 400 tables.
+	// BytesPerAttachment is what Options.WideRows adds.
+	BytesPerAttachment = 4200
 )
 
 // Options describes a dataset.
@@ -50,6 +52,12 @@ type Options struct {
 	// ReplayableReads makes reads return history.UnknownCell, so that a router's replay on another cell can have equal
 	// results, as an application's would. The checker needs the cell only of writes.
 	ReplayableReads bool
+	// WideRows gives every row a TOAST value of 3,840 bytes, which no update changes. By default one row in 500 has it.
+	WideRows bool
+	// HotTable directs the moving tenants' requests to the largest table, apart from the 1% that update parent rows.
+	HotTable bool
+	// RandomIndexCount, unless 0, gives the largest table 98% of the rows, and the columns token_1 to token_N with random UUIDs.
+	RandomIndexCount int
 }
 
 // Neighbours describes the tenants that stay on one cell. Their sizes follow Zipf's law.
@@ -91,8 +99,8 @@ func NewDataset(options Options) *Dataset {
 	}
 	for cell, neighbours := range options.Neighbours {
 		var ids []history.TenantID
-		for _, share := range getZipfShares(neighbours.TenantCount, 1) {
-			ids = append(ids, addTenant(cell, share*float64(neighbours.RowCount)))
+		for _, fraction := range getZipfFractions(neighbours.TenantCount, 1) {
+			ids = append(ids, addTenant(cell, fraction*float64(neighbours.RowCount)))
 		}
 		dataset.Neighbours = append(dataset.Neighbours, ids)
 	}
@@ -112,6 +120,18 @@ func (dataset *Dataset) GetTableNames() []string {
 		names[index] = table.name
 	}
 	return names
+}
+
+// GetLargestTableName returns the table of Options.HotTable.
+func (dataset *Dataset) GetLargestTableName() string { return dataset.tables[largestTable].name }
+
+// GetRowFilter returns the condition that selects a tenant's rows of a table.
+func (dataset *Dataset) GetRowFilter(index history.TableIndex, id history.TenantID) string {
+	table := dataset.tables[index]
+	if table.parent == nil {
+		return table.ownerColumn + " = " + id.String()
+	}
+	return table.ownerColumn + " IN (SELECT id FROM " + table.parent.name + " WHERE " + dataset.GetRowFilter(table.parent.index, id) + ")"
 }
 
 // HasUUIDKey reports whether a table's primary key is a random UUID. The other tables' seeded keys are contiguous integers.
@@ -142,22 +162,22 @@ func (dataset *Dataset) GetSeededRowCount(index history.TableIndex, id history.T
 	}
 	// Rounding at random keeps the total right when most shares are below one row.
 	fraction := float64(rand.NewPCG(uint64(id), uint64(index)).Uint64()>>11) / (1 << 53)
-	count := int32(table.share*dataset.tenants[id].rowCount + fraction)
+	count := int32(table.fraction*dataset.tenants[id].rowCount + fraction)
 	if index == largestTable {
 		return max(count, 2)
 	}
 	return count
 }
 
-// getZipfShares returns count shares with sum 1, proportional to 1/rank^exponent.
-func getZipfShares(count int, exponent float64) []float64 {
-	shares, sum := make([]float64, count), 0.0
-	for index := range shares {
-		shares[index] = math.Pow(float64(index+1), -exponent)
-		sum += shares[index]
+// getZipfFractions returns count shares with sum 1, proportional to 1/rank^exponent.
+func getZipfFractions(count int, exponent float64) []float64 {
+	fractions, sum := make([]float64, count), 0.0
+	for index := range fractions {
+		fractions[index] = math.Pow(float64(index+1), -exponent)
+		sum += fractions[index]
 	}
-	for index := range shares {
-		shares[index] /= sum
+	for index := range fractions {
+		fractions[index] /= sum
 	}
-	return shares
+	return fractions
 }

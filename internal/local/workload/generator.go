@@ -179,9 +179,13 @@ func (generator *generator) getSeededRowCount(table *table, tenantIndex int) int
 // chooseTable returns a table in proportion to its size, and the tenant's positive
 // number of seeded rows in it.
 func (generator *generator) chooseTable(tenantIndex int) (*table, int32) {
-	tables, remainder := generator.group.traffic.dataset.tables, rand.Float64()
+	dataset := generator.group.traffic.dataset
+	tables, remainder := dataset.tables, rand.Float64()
+	if dataset.options.HotTable && dataset.IsMovingTenant(generator.group.clients.Tenants[tenantIndex]) {
+		return tables[largestTable], generator.getSeededRowCount(tables[largestTable], tenantIndex)
+	}
 	for _, table := range tables {
-		remainder -= table.share
+		remainder -= table.fraction
 		if remainder < 0 {
 			if rowCount := generator.getSeededRowCount(table, tenantIndex); rowCount > 0 {
 				return table, rowCount

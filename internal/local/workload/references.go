@@ -14,8 +14,8 @@ const (
 	// childrenPerReference consecutive rows name the same row.
 	childrenPerReference = 4
 
-	membersTableName  = "members"
-	membersTableShare = 0.002
+	membersTableName     = "members"
+	membersTableFraction = 0.002
 )
 
 // referenceRule describes a nullable, indexed foreign key that decides no ownership.

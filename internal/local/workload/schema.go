@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	minTableCount     = 8
-	largestTableShare = 0.3
-	parentRowCount    = 4 // Projects, and pipelines, of each tenant.
+	minTableCount        = 8
+	largestTableFraction = 0.3
+	parentRowCount       = 4 // Projects, and pipelines, of each tenant.
 
 	// largestTable follows the parent tables organizations, projects and pipelines.
 	largestTable history.TableIndex = 3
@@ -34,11 +34,13 @@ type table struct {
 	ownerColumn   string  // Holds the tenant's key, or the ID of a row of parent.
 	parent        *table  // nil if ownerColumn holds the tenant's key.
 	fixedRowCount int32   // Rows per tenant in a parent table, otherwise 0.
-	share         float64 // Of a tenant's rows, for the other tables.
+	fraction      float64 // Of a tenant's rows, for the other tables.
 	isShared      bool
 	hasUUIDKey    bool
 	isReferenced  bool // By an element of some table's references.
 	isPermanent   bool // Clients delete none of its rows.
+	hasWideRows   bool
+	tokenCount    int // Columns of Options.RandomIndexCount.
 	references    []reference
 	statements    statements
 }
@@ -51,12 +53,16 @@ func newTables(options Options) []*table {
 	pipelines := &table{name: "pipelines", ownerColumn: "project_id", parent: projects, fixedRowCount: parentRowCount}
 	users := &table{name: "users", ownerColumn: "creator_id", fixedRowCount: parentRowCount, isShared: true}
 	tables := []*table{{name: "organizations", ownerColumn: "id", fixedRowCount: 1}, projects, pipelines}
-	rankedCount, rankedShare := max(options.TableCount, minTableCount)-len(tables), 1.0
+	rankedCount, rankedFraction := max(options.TableCount, minTableCount)-len(tables), 1.0
 	if options.ForeignKeys {
-		rankedCount, rankedShare = rankedCount-1, 1-membersTableShare
+		rankedCount, rankedFraction = rankedCount-1, 1-membersTableFraction
 	}
-	for rank, share := range getTableShares(rankedCount) {
-		next := &table{name: tableNames[rank%len(tableNames)], ownerColumn: "organization_id", share: share * rankedShare}
+	fractions := getTableFractions(rankedCount)
+	if options.RandomIndexCount > 0 {
+		fractions = getZipfFractions(rankedCount, 6)
+	}
+	for rank, fraction := range fractions {
+		next := &table{name: tableNames[rank%len(tableNames)], ownerColumn: "organization_id", fraction: fraction * rankedFraction}
 		next.hasUUIDKey = options.UUIDKeys && slices.Contains(uuidTableNames, next.name)
 		if rank >= len(tableNames) {
 			next.name += fmt.Sprintf("_%d", rank/len(tableNames))
@@ -75,15 +81,16 @@ func newTables(options Options) []*table {
 		}
 		tables = append(tables, next)
 	}
+	tables[largestTable].tokenCount = options.RandomIndexCount
 	if options.ForeignKeys {
-		tables = append(tables, &table{name: membersTableName, ownerColumn: "organization_id", share: membersTableShare, isPermanent: true})
+		tables = append(tables, &table{name: membersTableName, ownerColumn: "organization_id", fraction: membersTableFraction, isPermanent: true})
 		addReferences(tables)
 	}
 	if options.SharedRows {
 		tables = append(tables, users)
 	}
 	for index, table := range tables {
-		table.index = history.TableIndex(index)
+		table.index, table.hasWideRows = history.TableIndex(index), options.WideRows
 		if options.NativeReplication && !table.isRoot() {
 			table.ownerColumn, table.parent = "organization_id", nil
 		}
@@ -94,12 +101,12 @@ func newTables(options Options) []*table {
 	return tables
 }
 
-// getTableShares returns the Zipf distribution whose largest share is largestTableShare.
-func getTableShares(count int) []float64 {
+// getTableFractions returns the Zipf distribution whose largest share is largestTableFraction.
+func getTableFractions(count int) []float64 {
 	hundredths := sort.Search(200, func(hundredths int) bool {
-		return getZipfShares(count, float64(hundredths)/100)[0] >= largestTableShare
+		return getZipfFractions(count, float64(hundredths)/100)[0] >= largestTableFraction
 	})
-	return getZipfShares(count, float64(hundredths)/100)
+	return getZipfFractions(count, float64(hundredths)/100)
 }
 
 // GetTenancyFile returns the tenancy file for the dataset's schema.
@@ -107,6 +114,8 @@ func (dataset *Dataset) GetTenancyFile() []byte {
 	file := []byte(`root: {table: public.organizations, key: id}
 default_columns: [organization_id]
 allowed_differences: ["function public.get_cell_index(): body"]
+unique_per_cell: ["* (position)", "public.users (creator_id, number)"]
+sign_up_cells: ["*"]
 tables:
   public.plans: reference
   public.schema_migrations: local
@@ -152,6 +161,9 @@ func (table *table) getCreateDDL() string {
 			columnType = "uuid"
 		}
 		keyColumns += ", " + reference.column + " " + columnType
+	}
+	for index := range table.tokenCount {
+		keyColumns += fmt.Sprintf(", token_%d uuid NOT NULL DEFAULT gen_random_uuid()", index+1)
 	}
 	if table.isRoot() {
 		keyColumns = "id bigint NOT NULL, plan_id integer NOT NULL DEFAULT 2 REFERENCES plans"
@@ -211,12 +223,16 @@ func (table *table) getForeignKeyDDL() (additions, validations []string) {
 const contentColumns = "position, title, body, attachment"
 
 // getContentSQL returns the values of contentColumns as a function of SQL expressions of
-// type bigint. One row in 500 has a TOAST value.
-func getContentSQL(tenant, number, checksum string) string {
-	return getPositionSQL(tenant, number) + strings.NewReplacer("TENANT", tenant, "NUMBER", number, "CHECKSUM", checksum).Replace(`,
+// type bigint.
+func (table *table) getContentSQL(tenant, number, checksum string) string {
+	hasAttachment := "(" + tenant + " + " + number + ") % 500 = 1"
+	if table.hasWideRows {
+		hasAttachment = "true"
+	}
+	return getPositionSQL(tenant, number) + strings.NewReplacer("TENANT", tenant, "NUMBER", number, "CHECKSUM", checksum, "HAS_ATTACHMENT", hasAttachment).Replace(`,
 		md5(CHECKSUM::text),
 		repeat(md5(((TENANT << 32) | NUMBER)::text), 8),
-		CASE WHEN (TENANT + NUMBER) % 500 = 1 THEN repeat(md5(NUMBER::text), 120) END`)
+		CASE WHEN HAS_ATTACHMENT THEN repeat(md5(NUMBER::text), 120) END`)
 }
 
 // getPositionSQL returns a row's initial position. The positions of rows 2n and 2n+1 differ only in the

@@ -188,6 +188,6 @@ func (table *table) getLoadSQL(firstID, batchID, batch, batchCount int64) string
 			ORDER BY (number + (hashint8(tenant) & 1023) / 1024::float8) / row_count
 		) batch`, pg.Operands{
 		"table": table.name, "key_columns": keyColumns, "columns": contentColumns + referenceColumns, "key_values": keyValues,
-		"values": getContentSQL("tenant", "number", "0") + referenceValues, "batch": fmt.Sprint(batch), "batch_count": fmt.Sprint(batchCount),
+		"values": table.getContentSQL("tenant", "number", "0") + referenceValues, "batch": fmt.Sprint(batch), "batch_count": fmt.Sprint(batchCount),
 	})
 }

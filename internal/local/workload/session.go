@@ -72,6 +72,9 @@ func (session *session) openConnection(ctx context.Context, index int) error {
 	if err != nil {
 		return errInvalidDSN
 	}
+	if clients.Access == AccessRouter {
+		config.RuntimeParams["cellshift.session_tenant"] = "on"
+	}
 	config.ConnectTimeout, config.StatementCacheCapacity = connectTimeout, statementCacheCapacity
 	session.namedTenant = 0
 	if clients.Access == AccessRouter && len(clients.Tenants) == 1 {

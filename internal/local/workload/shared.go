@@ -15,7 +15,7 @@ import (
 // the immutable table avatars, which all tenants of a cell reference. Those two tables have no history of their own:
 // a user is intact only if both of its rows are on the same cell.
 const sharedTenancyRules = `  public.users: shared
-  public.avatars: {kind: shared, immutable: true}
+  public.avatars: {kind: shared, immutable: true, copy: referenced}
 `
 
 const hasMembershipSQL = ` AND EXISTS (SELECT FROM memberships JOIN avatars ON avatars.id = avatar_id

@@ -37,7 +37,7 @@ func newStatements(table *table, options Options) statements {
 	result := statements{
 		read: fmt.Sprintf("SELECT %s FROM %s WHERE %s", readResponse, table.name, condition),
 		insert: fmt.Sprintf("INSERT INTO %s (%s, number, version, checksum, %s) VALUES (%s, $2::bigint, 1, $3::bigint, %s) RETURNING %s",
-			table.name, table.ownerColumn, contentColumns+referenceColumns, table.getOwnerSQL("$2::bigint"), getContentSQL("$1::bigint", "$2::bigint", "$3::bigint")+referenceValues, response),
+			table.name, table.ownerColumn, contentColumns+referenceColumns, table.getOwnerSQL("$2::bigint"), table.getContentSQL("$1::bigint", "$2::bigint", "$3::bigint")+referenceValues, response),
 		update:    getUpdate(write),
 		delete:    fmt.Sprintf("DELETE FROM %s WHERE %s RETURNING get_cell_index(), version + 1, checksum + $3", table.name, condition),
 		beginSwap: getUpdate(write + ", position = -position"),
@@ -79,5 +79,5 @@ func (table *table) getScanSQL() string {
 	return fmt.Sprintf(`
 		SELECT coalesce(%s, 0)::integer, t.number::integer, t.version, t.checksum,
 			coalesce((((t.position & -2) | (t.number & 1), t.title, t.body, t.attachment) IS NOT DISTINCT FROM (%s))%s, false)
-		FROM %s`, tenant, getContentSQL(tenant, "t.number", "t.checksum"), hasRightParents+hasRightReferences, from+joins)
+		FROM %s`, tenant, table.getContentSQL(tenant, "t.number", "t.checksum"), hasRightParents+hasRightReferences, from+joins)
 }

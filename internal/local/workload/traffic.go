@@ -79,7 +79,7 @@ type Group struct {
 }
 
 // NewTraffic returns traffic without clients. The history is stored below directory,
-// in about 67 bytes per operation.
+// in about 69 bytes per operation.
 func NewTraffic(dataset *Dataset, directory string) (*Traffic, error) {
 	log, err := history.NewLog(directory)
 	if err != nil {
@@ -90,8 +90,8 @@ func NewTraffic(dataset *Dataset, directory string) (*Traffic, error) {
 
 // Start connects a group of clients and runs them until they are stopped or ctx ends.
 func (traffic *Traffic) Start(ctx context.Context, clients Clients) (*Group, error) {
-	if len(clients.Tenants) == 0 || len(clients.DSNs) == 0 {
-		return nil, errors.New("Clients.Tenants and Clients.DSNs must not be empty")
+	if isIdle := clients.WritesPerSecond+clients.ReadsPerSecond == 0 && clients.LongWriterCount == 0; !isIdle && (len(clients.Tenants) == 0 || len(clients.DSNs) == 0) {
+		return nil, errors.New("Clients.Tenants and Clients.DSNs must not be empty for clients with a load")
 	}
 	group := &Group{traffic: traffic, clients: clients, lastWritten: make([]atomic.Pointer[rowReference], len(clients.Tenants))}
 	writes, reads := &schedule{rate: clients.WritesPerSecond}, &schedule{rate: clients.ReadsPerSecond}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/cell/replorigin"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -33,7 +33,7 @@ type Capacity struct {
 }
 
 func readCapacity(ctx context.Context, conn *pgx.Conn) (result Capacity, err error) {
-	result.originCount, err = transfer.GetOriginCapacity(ctx, conn)
+	result.originCount, err = replorigin.GetOriginCapacity(ctx, conn)
 	if err != nil {
 		return Capacity{}, err
 	}

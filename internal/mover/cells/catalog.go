@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/catalog"
+	"github.com/cellshift/cellshift/internal/schema/catalog"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 

@@ -3,17 +3,18 @@ package cells
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/catalog"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/preflight"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/schema/catalog"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
@@ -68,21 +69,34 @@ func (endpoint *Endpoint) Close() {
 
 // CheckCatalog fails if the schema has changed or the cell does not answer.
 func (endpoint *Endpoint) CheckCatalog(ctx context.Context) error {
+	return endpoint.runCatalogCheck(ctx, endpoint.Catalog.CheckUnchanged)
+}
+
+func (endpoint *Endpoint) runCatalogCheck(ctx context.Context, check func(context.Context, *pgx.Conn) error) error {
 	ctx, cancel := context.WithTimeout(ctx, HealthTimeout)
 	defer cancel()
-	if err := endpoint.catalogChecks.Use(ctx, func(conn *pgx.Conn) error { return endpoint.Catalog.CheckUnchanged(ctx, conn) }); err != nil {
+	err := endpoint.catalogChecks.Use(ctx, func(conn *pgx.Conn) error { return check(ctx, conn) })
+	if err == nil || errors.Is(err, catalog.ErrChanged) {
+		endpoint.registry.Connectivity.recordContact(endpoint.Name)
+	}
+	if err != nil {
 		return fmt.Errorf("cell %s: %w", endpoint.Name, err)
 	}
 	return nil
 }
 
-// WatchCatalog runs CheckCatalog until it fails. The jobs on one cell share the checks.
+// checkCatalogUnlessRecent lets the jobs on one cell share the periodic checks.
+func (endpoint *Endpoint) checkCatalogUnlessRecent(ctx context.Context) error {
+	return runUnlessRecent(ctx, &endpoint.loaded.checkedAt, healthInterval/2, func() error { return endpoint.CheckCatalog(ctx) })
+}
+
+// WatchCatalog runs CheckCatalog until it fails.
 func (endpoint *Endpoint) WatchCatalog(ctx context.Context) error {
 	for {
 		if err := pg.Sleep(ctx, healthInterval); err != nil {
 			return err
 		}
-		if err := runUnlessRecent(ctx, &endpoint.loaded.checkedAt, healthInterval/2, func() error { return endpoint.CheckCatalog(ctx) }); err != nil {
+		if err := endpoint.checkCatalogUnlessRecent(ctx); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/cell/throttle"
 )
 
 // ListObservedLimiters returns the limiters that need the routers' measurements, in order of their cells' names.

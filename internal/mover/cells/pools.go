@@ -11,15 +11,16 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/cellshift/cellshift/internal/catalog"
+	"github.com/cellshift/cellshift/internal/cell/replorigin"
+	"github.com/cellshift/cellshift/internal/cell/throttle"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
-	"github.com/cellshift/cellshift/internal/mover/preflight"
 	"github.com/cellshift/cellshift/internal/mover/standby"
-	"github.com/cellshift/cellshift/internal/mover/throttle"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/schemadiff"
+	"github.com/cellshift/cellshift/internal/preflight"
+	"github.com/cellshift/cellshift/internal/schema/catalog"
+	"github.com/cellshift/cellshift/internal/schema/schemadiff"
 )
 
 const (
@@ -96,6 +97,7 @@ func openPools(registry *Registry, name domain.CellName, dsn domain.DSN, identit
 		return nil, err
 	}
 	pools.Limiter = throttle.NewCellLimiter(name, pools.Snapshots, capacity.getStreamCount())
+	pools.Limiter.ShareYields(pools.catalogChecks)
 	pools.originTimer = time.AfterFunc(originIdleTime, pools.dropIdleOrigins)
 	pools.originTimer.Stop()
 	pools.idleTimer = time.AfterFunc(registry.idleTimeout, func() { registry.removeIdlePools(pools) })
@@ -108,7 +110,7 @@ func (pools *Pools) ReleaseOrigins() { pools.originTimer.Reset(originIdleTime) }
 func (pools *Pools) dropIdleOrigins() {
 	ctx, cancel := context.WithTimeout(context.Background(), HealthTimeout)
 	defer cancel()
-	if err := pools.Reads.Use(ctx, func(conn *pgx.Conn) error { return transfer.DropIdleOrigins(ctx, conn) }); err != nil {
+	if err := pools.Reads.Use(ctx, func(conn *pgx.Conn) error { return replorigin.DropIdleOrigins(ctx, conn) }); err != nil {
 		slog.Debug("idle replication origins were not dropped", "error", err)
 	}
 }

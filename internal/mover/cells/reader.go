@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/cellshift/cellshift/internal/cell/changelog"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
 )
 
 // SharedReader is the change log reader of one source, open while any job uses it.

@@ -19,6 +19,8 @@ const poolsIdleTimeout = time.Minute
 
 // Registry shares pools and change log readers between a mover's jobs.
 type Registry struct {
+	Connectivity Connectivity
+
 	idleTimeout time.Duration
 	creations   singleflight.Group
 	// closing has the goroutines that close pools and readers.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/assignment"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/feature/assignment"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 

@@ -17,16 +17,17 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/cell/consumers"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/cell/throttle"
+	"github.com/cellshift/cellshift/internal/data/chunk"
+	"github.com/cellshift/cellshift/internal/data/refcheck"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/chunk"
-	"github.com/cellshift/cellshift/internal/mover/closure"
-	"github.com/cellshift/cellshift/internal/mover/throttle"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/feature/remap"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/remap"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 // deletedChunkBytes is less than a copy's chunk, because one DELETE writes several times its rows' size in WAL.
@@ -76,6 +77,9 @@ func (purge Purge) deleteRecords(ctx context.Context, table string) error {
 // DeleteRows deletes the tenant's rows, and the shared rows that only its import needed.
 func (purge Purge) DeleteRows(ctx context.Context) error {
 	if err := transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) (err error) {
+		if err := purge.checkSlots(ctx, conn); err != nil {
+			return err
+		}
 		if purge.walCompression, err = selectWALCompression(ctx, conn); err != nil {
 			return err
 		}
@@ -99,10 +103,6 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 			}
 		}
 		if err := purge.deleteLevel(ctx, level); err != nil {
-			return err
-		}
-		// The searches that follow would set the deleted rows' hint bits, which logs an image of every page once more.
-		if err := purge.reclaimSpace(ctx, level); err != nil {
 			return err
 		}
 	}
@@ -145,6 +145,11 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 	})
 }
 
+// checkSlots precedes the deletion, and follows each DELETE in its transaction, since a consumer can start at any time.
+func (purge Purge) checkSlots(ctx context.Context, conn *pgx.Conn) error {
+	return consumers.CheckSlots(ctx, conn, purge.CellName, purge.Schema)
+}
+
 // checkMigrationWrites follows a DELETE in its transaction, and so sees the record of every migration whose rows that has deleted.
 func (purge Purge) checkMigrationWrites(ctx context.Context, conn *pgx.Conn) error {
 	writes, err := fence.ListUnauditedMigrationWrites(ctx, conn, purge.Lease.Tenant)
@@ -169,68 +174,90 @@ func (purge Purge) deleteSharedRowRecords(ctx context.Context) error {
 	})
 }
 
-// getLevels groups the owned tables so that each follows its parents, except in a cycle.
-func (purge Purge) getLevels() [][]*tenancy.Table {
-	var levels [][]*tenancy.Table
-	depths := map[*tenancy.Table]int{}
-	for _, table := range purge.Schema.Tables {
-		if table.Kind != tenancy.KindOwned {
-			continue
+// deleteLevel deletes in physical order where the tenant has rows on many pages. A concurrent update or rewrite
+// can move a row to a page that has been passed, so the key ranges of such a table follow, when its vacuum has made them cheap.
+func (purge Purge) deleteLevel(ctx context.Context, level []*tenancy.Table) error {
+	for tables, allowsPageRanges := level, true; len(tables) > 0; allowsPageRanges = false {
+		pagedTables, err := purge.deleteTables(ctx, tables, allowsPageRanges)
+		if err != nil {
+			return err
 		}
-		depth := 0
-		for _, link := range table.Parents {
-			if parentDepth, precedes := depths[link.Parent]; precedes {
-				depth = max(depth, parentDepth+1)
+		// The searches that follow would set the deleted rows' hint bits, which logs an image of every page once more.
+		if allowsPageRanges {
+			if err := purge.reclaimSpace(ctx, tables); err != nil {
+				return err
 			}
 		}
-		depths[table] = depth
-		if depth == len(levels) {
-			levels = append(levels, nil)
-		}
-		levels[depth] = append(levels[depth], table)
+		tables = pagedTables
 	}
-	return levels
+	return nil
 }
 
-func (purge Purge) deleteLevel(ctx context.Context, level []*tenancy.Table) error {
-	streams, ctx := purge.Throttle.NewGroup(ctx)
-	for _, table := range level {
+// deleteTables returns those of tables that it has deleted by page ranges.
+func (purge Purge) deleteTables(ctx context.Context, tables []*tenancy.Table, allowsPageRanges bool) (pagedTables []*tenancy.Table, err error) {
+	streams, streamContext := purge.Throttle.NewGroup(ctx)
+	pruner := &pruner{pool: purge.Pool}
+	for _, table := range tables {
 		side := transfer.Side{Table: table, Tenant: purge.Lease.Tenant}
-		ranges, _, err := chunk.PlanRanges(ctx, purge.Pool, side, deletedChunkBytes)
-		if err != nil {
-			return streams.Abort(err)
+		var pageRanges []string
+		keyRanges, _, err := chunk.PlanRanges(streamContext, purge.Pool, side, deletedChunkBytes)
+		if err == nil && allowsPageRanges && len(keyRanges) > 1 {
+			pageRanges, err = purge.planPageRanges(streamContext, side)
 		}
-		// In a cycle, rows outlive their parents, and are found as orphans afterwards.
-		isCyclic := slices.ContainsFunc(table.Children, func(link *tenancy.ParentLink) bool {
-			return slices.Index(purge.Schema.Tables, link.Child) <= slices.Index(purge.Schema.Tables, table)
-		})
-		for _, keyRange := range ranges {
-			getDeleteSQL := func(resultSQL string) string {
-				pacingSQL := purge.Throttle.GetPacingSQL(table.OID, transfer.Alias)
-				if isCyclic {
-					return side.GetDeleteSQL(side.GetRangeSQL(keyRange)+" AND "+pacingSQL, resultSQL)
-				}
-				return pg.FormatSQL("WITH deleted AS (DELETE @range@ RETURNING @alias@.*, @pacing@ AS cellshift_is_paced) SELECT @result@ FROM deleted @alias@", pg.Operands{
-					"range": side.GetRangeSQL(keyRange), "alias": transfer.Alias, "result": resultSQL, "pacing": pacingSQL,
-				})
-			}
-			if err := streams.Acquire(ctx); err != nil {
-				return streams.Abort(err)
+		if err != nil {
+			return nil, streams.Abort(err)
+		}
+		if len(pageRanges) > 0 {
+			pagedTables, keyRanges = append(pagedTables, table), nil
+		}
+		for index := range len(keyRanges) + len(pageRanges) {
+			if err := streams.Acquire(streamContext); err != nil {
+				return nil, streams.Abort(err)
 			}
 			streams.Go(func() error {
-				start := time.Now()
-				rowCount, err := purge.runDelete(ctx, table, getDeleteSQL)
-				if err != nil {
-					return fmt.Errorf("delete from %s: %w", table.Name, err)
+				if len(keyRanges) > 0 {
+					return purge.deleteRange(streamContext, side, side.GetRangeSQL(keyRanges[index]), false)
 				}
-				if err := purge.Throttle.PaceRead(ctx, start); err != nil {
+				if err := purge.deleteRange(streamContext, side, pageRanges[index]+" AND "+getOwnerCheckSQL(side), true); err != nil {
 					return err
 				}
-				return purge.Throttle.Pace(ctx, int(rowCount*table.GetEstimatedBytes()/max(table.GetEstimatedRows(), rowCount, 1)))
+				return pruner.addRange(streamContext, pageRanges[index])
 			})
 		}
 	}
-	return streams.Wait()
+	if err := streams.Wait(); err != nil {
+		return nil, err
+	}
+	return pagedTables, pruner.finishRanges(ctx)
+}
+
+// deleteRange deletes the rows of fromSQL in one transaction, and waits until the throttle has covered them.
+// A page range is small and its writes are sequential, so it need not pace itself. It is charged for all of its pages.
+func (purge Purge) deleteRange(ctx context.Context, side transfer.Side, fromSQL string, isPageRange bool) error {
+	table, start := side.Table, time.Now()
+	// In a cycle, rows outlive their parents, and are found as orphans afterwards.
+	isCyclic := slices.ContainsFunc(table.Children, func(link *tenancy.ParentLink) bool {
+		return slices.Index(purge.Schema.Tables, link.Child) <= slices.Index(purge.Schema.Tables, table)
+	})
+	rowCount, err := purge.runDelete(ctx, table, func(resultSQL string) string {
+		pacingSQL := purge.Throttle.GetPacingSQL(table.OID, transfer.Alias)
+		if isPageRange {
+			pacingSQL = "true"
+		}
+		if isCyclic {
+			return side.GetDeleteSQL(fromSQL+" AND "+pacingSQL, resultSQL)
+		}
+		return pg.FormatSQL("WITH deleted AS (DELETE @range@ RETURNING @alias@.*, @pacing@ AS cellshift_is_paced) SELECT @result@ FROM deleted @alias@", pg.Operands{
+			"range": fromSQL, "alias": transfer.Alias, "result": resultSQL, "pacing": pacingSQL,
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("delete from %s: %w", table.Name, err)
+	}
+	if isPageRange {
+		return purge.Throttle.PaceWrite(ctx, start, deletedChunkBytes)
+	}
+	return purge.Throttle.PaceWrite(ctx, start, int(rowCount*table.GetEstimatedBytes()/max(table.GetEstimatedRows(), rowCount, 1)))
 }
 
 func (purge Purge) runDelete(ctx context.Context, table *tenancy.Table, getDeleteSQL func(resultSQL string) string) (rowCount int64, err error) {
@@ -240,7 +267,7 @@ func (purge Purge) runDelete(ctx context.Context, table *tenancy.Table, getDelet
 		if _, err := conn.Exec(ctx, purge.getCompressionSQL("LOCAL")+"SET LOCAL synchronous_commit = off; SELECT pg_stat_force_next_flush()"); err != nil {
 			return err
 		}
-		var violations []closure.Violation
+		var violations []refcheck.Violation
 		rowCount, violations, err = purge.getReferrers().DeleteUnreferenced(ctx, conn, table, getDeleteSQL)
 		if err != nil {
 			return err
@@ -251,7 +278,10 @@ func (purge Purge) runDelete(ctx context.Context, table *tenancy.Table, getDelet
 		if err := purge.checkMigrationWrites(ctx, conn); err != nil {
 			return err
 		}
-		return newReferrerError(violations)
+		if len(violations) > 0 || rowCount == 0 {
+			return newReferrerError(violations)
+		}
+		return purge.checkSlots(ctx, conn)
 	})
 	if err != nil {
 		return 0, err
@@ -289,7 +319,10 @@ func (purge Purge) deleteSharedRows(ctx context.Context, table transfer.Side) (r
 	}
 	err = transfer.UseLease(ctx, purge.Pool, purge.Lease, func(conn *pgx.Conn) error {
 		rowCount, err = transfer.DeleteUnreferencedRows(ctx, conn, table, "("+predicate+")")
-		return err
+		if err != nil || rowCount == 0 {
+			return err
+		}
+		return purge.checkSlots(ctx, conn)
 	})
 	return rowCount, err
 }

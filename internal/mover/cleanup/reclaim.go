@@ -4,33 +4,23 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/throttle"
+	"github.com/cellshift/cellshift/internal/mover/vacuum"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 const (
 	// minReclaimedBytes is the size of a table's dead rows below which they are left to autovacuum.
 	minReclaimedBytes = 4 << 20
 	// snapshotTimeout bounds the wait for the snapshots that keep a vacuum from removing the deleted rows.
-	snapshotTimeout   = 10 * time.Second
-	lockCheckInterval = 250 * time.Millisecond
-	// vacuumWALFraction is the share of a cell's WAL rate that a vacuum may fill with page images. It writes each page as well.
-	vacuumWALFraction = 0.5
+	snapshotTimeout = 10 * time.Second
 )
-
-// vacuumSettingsSQL makes the vacuum dirty at most $1 bytes of pages per second, in steps of 2 ms. The server ends it when the connection closes.
-const vacuumSettingsSQL = `SELECT set_config('client_connection_check_interval', '100ms', false), set_config('backend_flush_after', '256kB', false),
-	set_config('vacuum_cost_delay', '2ms', false), set_config('vacuum_cost_page_dirty', '20', false),
-	set_config('vacuum_cost_limit', least(10000, ceil(20 * 0.002 * $1::float8 / current_setting('block_size')::int))::text, false)`
 
 // bloatedTablesSQL lists the tables $1, or their partitions, in which dead rows are at least 1% of all and take at least $2 bytes, most bytes first.
 const bloatedTablesSQL = `
@@ -76,52 +66,27 @@ func (purge Purge) reclaimSpace(ctx context.Context, tables []*tenancy.Table) er
 	}
 	waitContext, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
-	if err := purge.Pool.Use(waitContext, func(conn *pgx.Conn) error { return fence.WaitForSnapshots(waitContext, conn, func(string) {}) }); err != nil {
+	if err := purge.Pool.Use(waitContext, func(conn *pgx.Conn) error { return waitUntilPrunable(waitContext, conn) }); err != nil {
 		slog.Warn("an open transaction may keep the deleted rows from being vacuumed", "cell", purge.CellName, "error", err)
 	}
+	failpoint.Reach("cleanup/before-vacuum")
+	runner := vacuum.Runner{DSN: purge.DSN, Throttle: purge.Throttle, WALFraction: 1, HasLockWaiter: purge.HasLockWaiter}
 	for _, tableName := range tableNames {
-		if err := purge.vacuumTable(ctx, tableName); err != nil && ctx.Err() == nil {
+		if err := runner.RunStatement(ctx, purge.getCompressionSQL("SESSION"), "VACUUM (PARALLEL 0) "+tableName); err != nil && ctx.Err() == nil {
 			slog.Warn("a table was not vacuumed", "cell", purge.CellName, "table", tableName, "error", err)
 		}
 	}
 	return context.Cause(ctx)
 }
 
-func (purge Purge) vacuumTable(ctx context.Context, tableName string) error {
-	conn, err := pg.Connect(ctx, purge.DSN)
-	if err != nil {
-		return err
-	}
-	defer pg.Close(conn)
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watcher.Go(func() {
-		// A waiter counts at its second check, because the truncation itself makes others wait briefly.
-		for hadWaiter := false; pg.Sleep(ctx, lockCheckInterval) == nil; {
-			purge.Throttle.ReportActivity()
-			hasWaiter := purge.HasLockWaiter(ctx)
-			if hasWaiter && hadWaiter {
-				cancel()
-			}
-			hadWaiter = hasWaiter
+// waitUntilPrunable returns when no snapshot, including Cellshift's own, can see a row whose deletion has committed.
+func waitUntilPrunable(ctx context.Context, conn *pgx.Conn) error {
+	var nextXID string
+	err := conn.QueryRow(ctx, nextXIDSQL).Scan(&nextXID)
+	for isPrunable := false; err == nil && !isPrunable; {
+		if err = conn.QueryRow(ctx, isPrunableSQL, nextXID).Scan(&isPrunable); err == nil && !isPrunable {
+			err = pg.Sleep(ctx, horizonPollInterval)
 		}
-	})
-	settings, err := throttle.ReadWALSettings(ctx, conn)
-	if err != nil {
-		return err
 	}
-	bytesPerSecond := vacuumWALFraction * throttle.GetMaxWALRate(settings)
-	if !purge.Throttle.IsLimited() {
-		bytesPerSecond = math.MaxInt32
-	}
-	if _, err := conn.Exec(ctx, vacuumSettingsSQL, bytesPerSecond); err != nil {
-		return err
-	}
-	if _, err := conn.Exec(ctx, purge.getCompressionSQL("SESSION")); err != nil {
-		return err
-	}
-	_, err = conn.Exec(ctx, "VACUUM (PARALLEL 0) "+tableName)
 	return err
 }

@@ -7,13 +7,13 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/assignment"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/feature/assignment"
 	"github.com/cellshift/cellshift/internal/mover/copyaudit"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 // beginSQL lets the server release the row locks of a suspended mover, for which its successor would wait.
@@ -22,7 +22,7 @@ const beginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL idle_in_trans
 const maxClearAttempts = 5
 
 // ClearRecords deletes the tenant's move records that the cell's state makes obsolete:
-// the spool, its ledger and the boundary writes unless it is exporting, and those of the import if it owns the tenant. One
+// the spool, its ledger, the boundary writes and the write delay unless it is exporting, and those of the import if it owns the tenant. One
 // snapshot serves all statements, so a delayed call cannot touch a later move's records.
 // It then releases the shared rows of an active tenant.
 func ClearRecords(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey) error {
@@ -45,7 +45,7 @@ func deleteObsoleteRecords(ctx context.Context, conn *pgx.Conn, tenant domain.Te
 		}
 		var tables []string
 		if status.State != fence.StateExporting {
-			tables = append(tables, "spooled_change", "source_ledger", "boundary_write")
+			tables = append(tables, "spooled_change", "source_ledger", "boundary_write", "write_delay")
 		}
 		if status.State == fence.StateActive || status.State == fence.StateExporting {
 			tables = append(tables, "chunk", "target_ledger", "copy_audit_baseline", "detached_parent", "removed_edge", "imported_shared_row", "migrated_copy", "inherited_import", "adopted_row", "released_ledger")

@@ -4,18 +4,18 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/cellshift/cellshift/internal/mover/closure"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/data/refcheck"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 )
 
-func (purge Purge) getReferrers() closure.Referrers {
-	event := closure.EventAbort
+func (purge Purge) getReferrers() refcheck.Referrers {
+	event := refcheck.EventAbort
 	if purge.WasServed {
-		event = closure.EventPurge
+		event = refcheck.EventPurge
 	}
-	return closure.Referrers{
+	return refcheck.Referrers{
 		Tenant: purge.Lease.Tenant, Event: event,
-		Cell: closure.Cell{Name: purge.CellName, Schema: purge.Schema, Pool: purge.Pool},
+		Cell: refcheck.Cell{Name: purge.CellName, Schema: purge.Schema, Pool: purge.Pool},
 	}
 }
 
@@ -34,9 +34,9 @@ func (purge Purge) checkReferrers(ctx context.Context) error {
 }
 
 // newReferrerError returns nil if there are no violations.
-func newReferrerError(violations []closure.Violation) error {
+func newReferrerError(violations []refcheck.Violation) error {
 	if len(violations) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: deleting its rows would break references: %s", transfer.ErrUnmovable, closure.Summarize(violations))
+	return fmt.Errorf("%w: deleting its rows would break references: %s", transfer.ErrUnmovable, refcheck.Summarize(violations))
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 )
 
 // checkRules refuses a Schema that gives the tenant rows which the cell's fence does not count as its copy, as after a rename. No move has copied them.

@@ -19,12 +19,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/chunk"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/mover/verify"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/data/chunk"
+	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/data/verify"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 // maxSuspectCount bounds the keys of one chunk that wait in memory for their second comparison.
@@ -45,6 +45,8 @@ type Snapshots struct {
 type Replication interface {
 	// CompareBatches calls compare for each batch, as a throttled stream and under the snapshots of a later round.
 	CompareBatches(ctx context.Context, batches []chunk.Batch, compare func(context.Context, Snapshots, chunk.Batch) error) error
+	// RunSweeps runs each sweep. It compares a table of restricted only in the columns that it has there.
+	RunSweeps(ctx context.Context, sweeps []*chunk.Sweep, restricted map[string]*transfer.Table) error
 	// WaitForSubtrees returns when a later round will apply every subtree change that is waiting now.
 	WaitForSubtrees(ctx context.Context) error
 	// CheckCatalogs fails if DDL has run on either cell since the signatures were computed.
@@ -78,6 +80,9 @@ func (audit *Audit) CompareChunks(ctx context.Context) error {
 		return err
 	}
 	if err := audit.readStoredBytes(ctx); err != nil {
+		return err
+	}
+	if err := audit.Replication.RunSweeps(ctx, audit.Tracker.ListAuditSweeps(audit.Request), audit.ContinuousTables); err != nil {
 		return err
 	}
 	for {

@@ -3,8 +3,8 @@ package copyaudit
 import (
 	"context"
 
-	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/mover/verify"
+	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/data/verify"
 )
 
 // PreserveMissingRows stores the rows of compared that the old copy has and the owner lacks, before a repair deletes them.

@@ -3,8 +3,8 @@ package copyaudit
 import (
 	"slices"
 
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 )
 
 // rowValues has the text of a row's stored columns, as the owner has or would have them. NULL is nil.

@@ -17,10 +17,9 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const (
@@ -40,8 +39,6 @@ type Cutover struct {
 	Lease                  fence.Lease
 	Source, Target         *pgx.Conn
 	SourceName, TargetName domain.CellName
-	// SourceStandbys must each have received the seal before the commit, because they serve direct guarded reads.
-	SourceStandbys pg.StandbySessions
 	// TenancyDigest is that of DecideCutoverRequest.
 	TenancyDigest []byte
 	// ExportsAfterwards activates the tenant as exporting, for reverse replication.
@@ -58,9 +55,9 @@ type Cutover struct {
 	SealedSteps []SealedStep
 	Progress    *cellshiftv1.Progress
 
-	attempt   domain.Attempt
-	voidToken fence.VoidToken
-	timeline  cellshiftv1.CutoverTimeline
+	attempt    domain.Attempt
+	abortToken fence.AbortToken
+	timeline   cellshiftv1.CutoverTimeline
 	// hasSentSeal is true if the source is or may be sealed.
 	hasSentSeal bool
 }
@@ -120,7 +117,7 @@ func (cutover *Cutover) breakTie(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptMargin)
 	defer cancel()
 	if err := runStep("void", new(float64), func() error {
-		return fence.VoidAttempt(ctx, cutover.Target, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt, cutover.SourceName)
+		return fence.RecordAbort(ctx, cutover.Target, cutover.Lease.Tenant, cutover.Lease.Epoch, cutover.attempt, cutover.SourceName)
 	}); err != nil {
 		return err
 	}
@@ -138,7 +135,7 @@ func (cutover *Cutover) prepareAttempt(ctx context.Context) error {
 		Lease: cutover.JobLease, Progress: cutover.Progress, PauseTimeout: durationpb.New(cutover.Limits.getPauseTimeout(cutover.FreezeDelay + cutover.LockTimeout)),
 	})
 	cutover.attempt = domain.Attempt(response.GetAttempt())
-	cutover.voidToken = fence.NewVoidToken(cutover.Lease.Tenant, cutover.attempt)
+	cutover.abortToken = fence.NewAbortToken(cutover.Lease.Tenant, cutover.attempt)
 	return err
 }
 

@@ -23,25 +23,33 @@ const (
 	roundTripSampleCount = 3
 )
 
+// SlowDrainFactor is the ratio of a raised drain timeout to the duration of the slowest round that it admits.
+const SlowDrainFactor = 2
+
 // Limits derives the timeouts of an attempt. The zero value is valid.
 type Limits struct {
 	// RoundTrip is the time of an empty query from the mover to the more distant cell.
 	RoundTrip time.Duration
 	// MaxPause bounds the pause of an attempt whose servers all answer. Zero selects domain.DefaultMaxPause.
 	MaxPause time.Duration
+	// MinDrainTimeout raises the drain's timeout, within MaxPause, for cells that cannot drain in the usual time.
+	MinDrainTimeout time.Duration
 }
 
-// MeasureRoundTrip returns the shortest time of a few empty queries, so that load on the cell does not raise it.
-func MeasureRoundTrip(ctx context.Context, conn *pgx.Conn) (time.Duration, error) {
-	shortest := time.Duration(math.MaxInt64)
-	for range roundTripSampleCount {
-		start := time.Now()
-		if err := conn.Ping(ctx); err != nil {
-			return 0, fmt.Errorf("measure the round trip: %w", err)
+// MeasureRoundTrip returns the round trip of the slowest of conns. That is the shortest time of a few empty queries, so that load on the cell does not raise it.
+func MeasureRoundTrip(ctx context.Context, conns ...*pgx.Conn) (roundTrip time.Duration, err error) {
+	for _, conn := range conns {
+		shortest := time.Duration(math.MaxInt64)
+		for range roundTripSampleCount {
+			start := time.Now()
+			if err := conn.Ping(ctx); err != nil {
+				return 0, fmt.Errorf("measure the round trip: %w", err)
+			}
+			shortest = min(shortest, time.Since(start))
 		}
-		shortest = min(shortest, time.Since(start))
+		roundTrip = max(roundTrip, shortest)
 	}
-	return shortest, nil
+	return roundTrip, nil
 }
 
 // getFreezeBudget is the part of MaxPause that the wait for writers and the drain share.
@@ -51,13 +59,25 @@ func (limits Limits) getFreezeBudget() time.Duration {
 
 // GetDrainTimeout returns the longest time for which an attempt keeps the tenant frozen for the drain.
 func (limits Limits) GetDrainTimeout() time.Duration {
-	return min(baseDrainTimeout+drainRoundTrips*limits.RoundTrip, limits.getFreezeBudget()*3/4)
+	return min(max(limits.getUsualDrainTimeout(), limits.MinDrainTimeout), limits.getFreezeBudget()*3/4)
+}
+
+func (limits Limits) getUsualDrainTimeout() time.Duration {
+	return baseDrainTimeout + drainRoundTrips*limits.RoundTrip
 }
 
 // GetMaxRoundDuration returns the duration of the slowest round after which a drain is expected to finish in time.
 func (limits Limits) GetMaxRoundDuration() time.Duration {
-	drainTimeout := limits.GetDrainTimeout()
-	return drainTimeout - min(drainTimeout, baseDrainTimeout)/2
+	usualTimeout := min(limits.getUsualDrainTimeout(), limits.GetDrainTimeout())
+	return max(usualTimeout-min(usualTimeout, baseDrainTimeout)/2, limits.GetDrainTimeout()/SlowDrainFactor)
+}
+
+// GetRoundDurationRange returns GetMaxRoundDuration for the least and the greatest MinDrainTimeout.
+func (limits Limits) GetRoundDurationRange() (usual, greatest time.Duration) {
+	limits.MinDrainTimeout = 0
+	usual = limits.GetMaxRoundDuration()
+	limits.MinDrainTimeout = math.MaxInt64
+	return usual, limits.GetMaxRoundDuration()
 }
 
 // GetMaxLockTimeout returns the longest wait for the tenant's writers in flight.

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/ledger"
+	"github.com/cellshift/cellshift/internal/cell/checkpoint"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 )
 
 // Freeze is the drain's view of a freeze that has been requested.
@@ -31,7 +31,7 @@ func (freeze Freeze) WaitUntilGranted(ctx context.Context) error {
 
 // FinalRound is the result of a drain.
 type FinalRound struct {
-	Round ledger.Round
+	Round checkpoint.Round
 	// Transfers are the round's transactions whose commits may still be in flight.
 	Transfers []fence.TransferID
 	// Finish waits for those commits, and releases the round's resources.
@@ -54,7 +54,7 @@ func (cutover *Cutover) sealSource(ctx context.Context, signal fence.FreezeSigna
 
 	freeze := Freeze{Signal: signal, granted: make(chan struct{})}
 	var frozen *fence.Frozen
-	var previous ledger.TargetEntry
+	var previous checkpoint.TargetEntry
 	var freezeErr error
 	var freezing sync.WaitGroup
 	freezing.Go(func() {
@@ -88,10 +88,7 @@ func (cutover *Cutover) sealSource(ctx context.Context, signal fence.FreezeSigna
 		var sealing sync.WaitGroup
 		sealing.Go(func() {
 			sealErr = runStep("source-seal", new(float64), func() error {
-				if err := frozen.Seal(ctx, cutover.TargetName, final.Round.GetSealSQL(cutover.Lease.Tenant, previous), cutover.voidToken.FormatSourceSQL()); err != nil {
-					return ledger.ClassifyError(err)
-				}
-				return cutover.SourceStandbys.WaitForCommits(ctx, cutover.Source, cutover.Limits.getStandbyTimeout())
+				return checkpoint.ClassifyError(frozen.Seal(ctx, cutover.TargetName, final.Round.GetSealSQL(cutover.Lease.Tenant, previous), cutover.abortToken.FormatSourceSQL()))
 			})
 		})
 		recordErr := runStep("drain-record", new(float64), func() error {
@@ -99,7 +96,7 @@ func (cutover *Cutover) sealSource(ctx context.Context, signal fence.FreezeSigna
 			if len(cutover.SealedSteps) > 0 {
 				statements = append(statements, fence.FormatPendingSteps(cutover.Lease.Tenant, cutover.attempt))
 			}
-			return ledger.ClassifyError(fence.MarkDrainedAfter(drainContext, cutover.Target, cutover.Lease, cutover.attempt,
+			return checkpoint.ClassifyError(fence.MarkDrainedAfter(drainContext, cutover.Target, cutover.Lease, cutover.attempt,
 				cutover.Limits.getStandbyTimeout(), final.Transfers, statements...))
 		})
 		if recordErr != nil {
@@ -118,24 +115,27 @@ func (cutover *Cutover) sealSource(ctx context.Context, signal fence.FreezeSigna
 
 // freezeSource also begins the attempt on the target, whose ledger entry it returns. When the source
 // has answered, it starts the timeout of drainContext. The freeze can be open after an error.
-func (cutover *Cutover) freezeSource(ctx, drainContext context.Context, endDrain context.CancelCauseFunc, signal fence.FreezeSignal) (frozen *fence.Frozen, previous ledger.TargetEntry, err error) {
+func (cutover *Cutover) freezeSource(ctx, drainContext context.Context, endDrain context.CancelCauseFunc, signal fence.FreezeSignal) (frozen *fence.Frozen, previous checkpoint.TargetEntry, err error) {
 	var beginErr error
 	var beginning sync.WaitGroup
 	beginning.Go(func() {
 		beginErr = runStep("begin", new(float64), func() error {
 			entry, err := fence.BeginAttempt(drainContext, cutover.Target, cutover.Lease, cutover.attempt,
-				cutover.voidToken.FormatTargetSQL(cutover.SourceName)+";"+ledger.GetTargetEntrySQL(cutover.Lease.Tenant))
-			previous = ledger.TargetEntry(entry)
+				cutover.abortToken.FormatTargetSQL(cutover.SourceName)+";"+checkpoint.GetTargetEntrySQL(cutover.Lease.Tenant))
+			previous = checkpoint.TargetEntry(entry)
 			return err
 		})
 	})
-	drainTimeout := cutover.Limits.GetDrainTimeout()
+	drainTimeout, start := cutover.Limits.GetDrainTimeout(), time.Now()
 	err = runStep("freeze", &cutover.timeline.FreezeMs, func() (err error) {
 		frozen, err = fence.Freeze(ctx, cutover.Source, cutover.Lease, cutover.attempt, fence.FreezeOptions{
-			LockTimeout: cutover.LockTimeout, IdleTimeout: drainTimeout + freezeIdleMargin, StandbyTimeout: cutover.Limits.getStandbyTimeout(), Signal: signal,
+			LockTimeout: cutover.LockTimeout, IdleTimeout: drainTimeout + freezeIdleMargin, AddsUnusedLockTimeout: true,
+			StandbyTimeout: cutover.Limits.getStandbyTimeout(), Signal: signal,
 		})
 		return err
 	})
+	// The attempt may pause writes for the sum of both timeouts, and an abort would waste the wait for the writers.
+	drainTimeout += max(0, cutover.LockTimeout-time.Since(start)).Truncate(time.Millisecond)
 	time.AfterFunc(drainTimeout, func() { endDrain(fmt.Errorf("%w: the drain's limit is %s", context.DeadlineExceeded, drainTimeout)) })
 	beginning.Wait()
 	return frozen, previous, errors.Join(err, explainTimeout(drainContext, beginErr))

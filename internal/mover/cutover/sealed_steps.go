@@ -3,8 +3,8 @@ package cutover
 import (
 	"context"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 )
 
 // SealedStep is work of an attempt that needs the sealed source and the complete target.

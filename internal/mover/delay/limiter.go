@@ -11,8 +11,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 )
 
 // Kind selects the timeout of a wait.

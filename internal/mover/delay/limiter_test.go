@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 )
 
 func newLimiter(specification *cellshiftv1.Replication, copiedBytes int64) *Limiter {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 )
 
 // pendingKey is the key of an ended edge. A writer that has read that edge can have attributed a descendant to the wrong tenant.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 )
 
 func TestPlanOfAnEndedEdge(t *testing.T) {

@@ -10,14 +10,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
-// Tracker has the pending keys and the removed edges of one run. Only ServeHolds may run concurrently with its other methods.
+// Tracker has the pending keys and the removed edges of one run. Only ServeLocks may run concurrently with its other methods.
 type Tracker struct {
 	applier *transfer.Applier
 	backlog *changelog.Backlog
@@ -25,7 +25,6 @@ type Tracker struct {
 	schema  *tenancy.Schema
 
 	pending pendingKeys
-	deleted deletedKeys
 	// removed is nil until ListRemovedEdges has run after the start, or after a final round.
 	removed *removedEdges
 	// hasObsoleteClaims is true if cellshift.detached_parent can have keys that have left the tenant.
@@ -33,8 +32,8 @@ type Tracker struct {
 
 	// lastBlockedAt is when a new pending key last blocked the cutover.
 	lastBlockedAt time.Time
-	holdCount     int
-	holdRequests  chan fence.EdgeHold
+	lockCount     int
+	lockRequests  chan fence.ReparentingLock
 }
 
 // NewTracker takes the pool and the schema of the source. No transfer may be in progress.
@@ -45,7 +44,7 @@ func NewTracker(ctx context.Context, applier *transfer.Applier, backlog *changel
 	// During the copy no round can release a key for which another move waits, because a chunk can still commit its children.
 	return &Tracker{
 		applier: applier, backlog: backlog, source: source, schema: schema,
-		pending: pendingKeys{}, deleted: deletedKeys{seenAt: map[changelog.Change]time.Time{}}, hasObsoleteClaims: true, holdRequests: make(chan fence.EdgeHold, 1),
+		pending: pendingKeys{}, hasObsoleteClaims: true, lockRequests: make(chan fence.ReparentingLock, 1),
 	}, applier.DeleteChildlessParentKeys(ctx)
 }
 
@@ -86,7 +85,6 @@ func (tracker *Tracker) PlanRound(ctx context.Context, batch *changelog.Batch, d
 	}
 	owned, err := tracker.applier.FindOwnedKeys(ctx, batch.Snapshot, batch.Changes)
 	if err == nil {
-		tracker.deleted.recordRound(batch.Changes, owned, tracker.pending, time.Now())
 		err = tracker.findFallenBackKeys(ctx, batch.Snapshot, owned.Fallbacks)
 	}
 	if err != nil {

@@ -9,10 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/throttle"
+	"github.com/cellshift/cellshift/internal/data/chunk"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/chunk"
-	"github.com/cellshift/cellshift/internal/mover/throttle"
 )
 
 const (
@@ -27,6 +27,7 @@ type Status struct {
 
 	mutex      sync.Mutex
 	waitingFor string
+	gate       string
 	retry      retry
 	// syncedAt is when the snapshot of the last complete round was taken.
 	syncedAt time.Time
@@ -39,8 +40,9 @@ type Status struct {
 	vacuum vacuumMeter
 	// pendingVerification collects the pass in progress, and verification has the last complete one.
 	pendingVerification, verification *cellshiftv1.Verification
-	// preservedCounts is replaced, never modified.
+	// These are replaced, never modified.
 	preservedCounts map[string]int64
+	backPressure    *cellshiftv1.BackPressure
 }
 
 // retry is the error that ended the last try.
@@ -61,6 +63,11 @@ func (status *Status) updateFields(change func()) {
 // SetWaitingFor sets the reason for which the job waits. It is empty if there is none.
 func (status *Status) SetWaitingFor(description string) {
 	status.updateFields(func() { status.waitingFor = description })
+}
+
+// SetGate sets the name of the cutover gate that is running or has not passed. It is empty if there is none.
+func (status *Status) SetGate(name string) {
+	status.updateFields(func() { status.gate = name })
 }
 
 // GetSyncedAt returns the argument of the last SetSyncedAt.
@@ -170,6 +177,11 @@ func (status *Status) SetPreservedCount(cell domain.CellName, keyCount int64) {
 	status.updateFields(func() { status.preservedCounts = map[string]int64{string(cell): keyCount} })
 }
 
+// SetBackPressure reports the delay of the tenant's writers. The caller must not modify it afterwards.
+func (status *Status) SetBackPressure(backPressure *cellshiftv1.BackPressure) {
+	status.updateFields(func() { status.backPressure = backPressure })
+}
+
 // GetProgress returns the current report.
 func (status *Status) GetProgress() *cellshiftv1.Progress {
 	status.mutex.Lock()
@@ -187,7 +199,7 @@ func (status *Status) GetProgress() *cellshiftv1.Progress {
 		status.expireRetry()
 	}
 	progress.WaitingFor, progress.IsRetrying, progress.Verification = status.describeWait(), !status.retry.shownUntil.IsZero(), status.verification
-	progress.PreservedCounts = status.preservedCounts
+	progress.PreservedCounts, progress.BackPressure, progress.Gate = status.preservedCounts, status.backPressure, status.gate
 	if !status.syncedAt.IsZero() {
 		progress.LagMs = time.Since(status.syncedAt).Seconds() * 1000
 	}

@@ -6,22 +6,24 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"connectrpc.com/connect"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/checkpoint"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/chunk"
+	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/feature/idrange"
+	"github.com/cellshift/cellshift/internal/feature/tenantsequence"
 	"github.com/cellshift/cellshift/internal/mover/cells"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/cleanup"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
-	"github.com/cellshift/cellshift/internal/mover/ledger"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/tenantsequence"
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/errgroup"
 )
 
-// gateRetryDelay is the least time between two evaluations of cutoverGates. After a slow
+// gateRetryDelay is the least time between two evaluations of the gates. After a slow
 // evaluation the delay is four times its duration, so that the gates do not load the cells.
 const gateRetryDelay = maxRoundInterval
 
@@ -46,16 +48,19 @@ func (loop *roundLoop) prepareTarget(ctx context.Context) error {
 		loop.closeGate(reason, start)
 		return nil
 	}
+	defer loop.suspendBulkWork(ctx)()
 	loop.Status.SetWaitingFor("the target's sequences and replication slot to be prepared")
-	if err := loop.measureLimits(ctx); err != nil {
+	run := loop.run
+	roundTrip, err := cutover.MeasureRoundTrip(ctx, run.source.Control, run.target.Control)
+	if err != nil {
 		return err
 	}
-	run := loop.run
+	run.schedule.limits.RoundTrip = roundTrip
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		err := run.prepareSequences(groupContext)
-		if errors.Is(err, idrange.ErrCachedValues) {
-			reason = newWaitReason("transactions on cell %s that have used a sequence with CACHE to end (%v)", run.target.Name, err)
+		err := run.maintainer.prepareSequences(groupContext)
+		if connect.CodeOf(err) == connect.CodeAborted {
+			reason = newWaitReason("the controllers to grant sequence shares: %v", err)
 			return nil
 		}
 		return err
@@ -98,31 +103,11 @@ func (loop *roundLoop) closeGate(reason *waitReason, start time.Time) {
 	loop.state.closedGate = deferredCheck{reason: reason, retryAt: time.Now().Add(delay)}
 }
 
-// evaluateGates returns the reason of the first gate that does not pass. Between the gates it samples the tenant's writers.
-func (loop *roundLoop) evaluateGates(ctx context.Context) (*waitReason, error) {
-	durations := make([]time.Duration, 0, len(cutoverGates))
-	defer func() { loop.Logger.Info("evaluated the cutover's gates", "durations", durations) }()
-	for _, check := range cutoverGates {
-		start := time.Now()
-		reason, err := check(loop.run, ctx)
-		durations = append(durations, time.Since(start).Round(time.Millisecond))
-		if reason != nil || err != nil {
-			return reason, err
-		}
-		if !loop.changeRate.isIdle(time.Now()) {
-			if _, err := loop.sampleWriters(ctx); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return nil, nil
-}
-
 // waitForSlot returns false if the job is still queued after a round interval. It exempts a job that
 // a gate has stopped, whose repeated checks must not delay the other cutovers. It also exempts a tenant
 // without writes, whose pause delays no write: the queue would limit a batch of small moves to about two per second.
 func (loop *roundLoop) waitForSlot(ctx context.Context) bool {
-	if loop.state.closedGate.reason != nil || loop.changeRate.isIdle(time.Now()) {
+	if loop.state.closedGate.reason != nil || loop.rounds.changeRate.isIdle(time.Now()) {
 		return true
 	}
 	if loop.slot == nil {
@@ -145,41 +130,27 @@ func (loop *roundLoop) releaseSlot() {
 	}
 }
 
-func (run *run) measureLimits(ctx context.Context) error {
-	limits := cutover.Limits{MaxPause: run.GetSpecification().GetMaxPause().AsDuration()}
-	for _, endpoint := range []*cells.Endpoint{run.source, run.target} {
-		roundTrip, err := cutover.MeasureRoundTrip(ctx, endpoint.Control)
-		if err != nil {
-			return err
-		}
-		limits.RoundTrip = max(limits.RoundTrip, roundTrip)
-	}
-	run.schedule.limits = limits
-	return nil
-}
-
 // attemptCutover returns errMoved after a commit.
 func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Duration) error {
 	run := loop.run
 	defer run.backlog.RequestLowLatency()()
+	defer loop.suspendBulkWork(ctx)()
 	run.Status.SetWaitingFor("")
 	attempt := &cutover.Cutover{
 		Authority: run.Authority, JobLease: run.JobLease, Lease: run.Lease, TenancyDigest: run.target.TenancyDigest,
-		Source: run.source.Control, Target: run.target.Control, SourceName: run.source.Name, TargetName: run.target.Name, SourceStandbys: run.sourceStandbys,
+		Source: run.source.Control, Target: run.target.Control, SourceName: run.source.Name, TargetName: run.target.Name,
 		ExportsAfterwards: run.GetSpecification().GetReverseAfterCutover(), Limits: run.schedule.limits, LockTimeout: lockTimeout,
 		FreezeDelay: run.schedule.getFreezeDelay(lockTimeout), Progress: run.GetProgress(),
 	}
 	attempt.Drain = func(ctx context.Context, freeze cutover.Freeze) (cutover.FinalRound, error) {
-		defer run.addRemovalCheck(attempt)
+		defer run.boundary.addRemovalCheck(attempt)
 		return loop.drainChanges(ctx, freeze)
 	}
 	if len(run.definitions.views.refreshed) > 0 {
-		attempt.SealedSteps = append(attempt.SealedSteps, cutover.SealedStep{Name: "materialized-views", Run: run.checkViewVersions})
+		attempt.SealedSteps = append(attempt.SealedSteps, cutover.SealedStep{Name: "materialized-views", Run: run.maintainer.checkViewVersions})
 	}
-	if time.Since(loop.checksWarmedAt) > warmChecksLifetime {
-		loop.warmDrainChecks(ctx)
-	}
-	err := run.runAttemptInBarrier(ctx, attempt)
+	loop.keepDrainChecksWarm(ctx)
+	err := run.cellChecks.runAttemptInBarrier(ctx, attempt)
 	loop.releaseSlot()
 	if err == nil {
 		run.Logger.Info("cutover committed", "timeline", attempt.GetTimeline(), "lock_timeout", lockTimeout)
@@ -193,7 +164,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 	if !isAttemptRepeatable(err) {
 		return fmt.Errorf("cutover: %w", err)
 	}
-	if ledger.IsIncomplete(err) {
+	if checkpoint.IsIncomplete(err) {
 		run.backlog.RereadSpool()
 	}
 	// A transfer that the attempt has abandoned can still commit. After the next round, it would restore old rows.
@@ -206,7 +177,7 @@ func (loop *roundLoop) attemptCutover(ctx context.Context, lockTimeout time.Dura
 
 // isAttemptRepeatable reports whether the run can continue after an attempt that has failed with err.
 func isAttemptRepeatable(err error) bool {
-	return ledger.IsIncomplete(err) || errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained) || errors.Is(err, fence.ErrTransferAborted) ||
+	return checkpoint.IsIncomplete(err) || errors.Is(err, fence.ErrFreezeTimeout) || errors.Is(err, errNotDrained) || errors.Is(err, fence.ErrTransferAborted) ||
 		errors.Is(err, fence.ErrUncheckedAssignment) || errors.Is(err, idrange.ErrOutOfOrder) || errors.Is(err, tenantsequence.ErrInUse)
 }
 
@@ -222,20 +193,21 @@ func (run *run) prepareReverseJob(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ledgerID, err := ledger.StartReversed(ctx, run.source.Control, run.target.Control, run.Lease, string(incarnation))
+	checkpointID, err := checkpoint.StartReversed(ctx, run.source.Control, run.target.Control, run.Lease, string(incarnation))
 	if err == nil {
-		err = run.getAuditBaseline(run.target, run.source, ledgerID).WriteBeforeFlip(ctx, run.source.Control, run.Lease)
+		err = run.auditor.getAuditBaseline(run.target, run.source, checkpointID).WriteBeforeFlip(ctx, run.source.Control, run.Lease)
 	}
 	if err != nil || run.isRemapped {
 		return err // Under a remap the bounds of the chunks would differ.
 	}
-	reversed := transfer.NewCatalog(run.target.Catalog.Schema, run.source.Catalog.Schema, run.Lease.Tenant)
-	verified := map[string]chunk.Signature{}
-	for _, table := range reversed.Owned {
-		verified[table.GetName()] = getSignature(table, run.target, run.source, ledgerID, &cellshiftv1.Replication{IsReverse: true})
+	startID, err := pg.ReadServerStartID(ctx, run.target.Control)
+	if err != nil {
+		return err
 	}
+	reversed := transfer.NewCatalog(run.target.Catalog.Schema, run.source.Catalog.Schema, run.Lease.Tenant)
+	verified, keys := signer{source: run.target, target: run.source, checkpointID: checkpointID, specification: &cellshiftv1.Replication{IsReverse: true}, isOldCopy: true}.signTables(reversed.Owned)
 	return run.tracker.WriteReversed(ctx, run.source.Control, func(table *transfer.Table) chunk.Signatures {
-		return chunk.Signatures{Verified: verified[table.GetName()], Checked: run.closure.checker.Load().GetRevertSignature(table.Target.Table, verified)}
+		return chunk.Signatures{Verified: verified[table.GetName()], Checked: run.references.checker.Load().GetRevertSignature(table.Target.Table, startID, verified, keys)}
 	})
 }
 

@@ -4,13 +4,13 @@ import (
 	"context"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 )
 
 // settleReferences is Applier.SettleReferences, except that a colliding row only counts as missing while a reverse job's copy audit needs the rounds.
-func (run *run) settleReferences(ctx context.Context) (missing string, err error) {
-	missing, err = run.applier.SettleReferences(ctx)
-	if specification := run.GetSpecification(); transfer.IsCollision(err) && specification.GetIsReverse() && specification.GetCopyAudit() != nil {
+func (rounds *roundApplier) settleReferences(ctx context.Context) (missing string, err error) {
+	missing, err = rounds.applier.SettleReferences(ctx)
+	if specification := rounds.GetSpecification(); transfer.IsCollision(err) && specification.GetIsReverse() && specification.GetCopyAudit() != nil {
 		return "the end of the copy audit, after which reverse replication fails: " + err.Error(), nil
 	}
 	return missing, err
@@ -18,14 +18,14 @@ func (run *run) settleReferences(ctx context.Context) (missing string, err error
 
 // finishAuditWithoutRounds follows a collision that ends reverse replication. After a gap in the log every
 // difference counts as explained, so a comparison without rounds preserves all that the audit would.
-func (run *run) finishAuditWithoutRounds(ctx context.Context) error {
-	audit := run.specification.GetCopyAudit()
-	if run.copyAudit == nil || !run.GetSpecification().GetIsReverse() || !audit.GetHasLogGap() || audit.GetRestoration() != nil ||
+func (auditor *auditor) finishAuditWithoutRounds(ctx context.Context) error {
+	audit := auditor.specification.GetCopyAudit()
+	if auditor.copyAudit == nil || !auditor.GetSpecification().GetIsReverse() || !audit.GetHasLogGap() || audit.GetRestoration() != nil ||
 		audit.GetState() != cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING {
 		return nil
 	}
-	if err := run.preserveDifferingRows(ctx); err != nil {
+	if err := auditor.preserveDifferingRows(ctx); err != nil {
 		return err
 	}
-	return run.reportCopyAudit(ctx)
+	return auditor.reportCopyAudit(ctx)
 }

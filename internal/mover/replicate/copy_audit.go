@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,18 +10,19 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/catalog"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/checkpoint"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/chunk"
+	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/data/verify"
 	"github.com/cellshift/cellshift/internal/mover/cells"
-	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/cleanup"
 	"github.com/cellshift/cellshift/internal/mover/copyaudit"
-	"github.com/cellshift/cellshift/internal/mover/ledger"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/mover/verify"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/schema/catalog"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/errgroup"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const (
@@ -33,15 +33,15 @@ const (
 )
 
 // getAuditBaseline leaves out what changes no stored value: the key mapping, the operator's requests, constraints, and the names of columns.
-func (run *run) getAuditBaseline(owner, oldCopy *cells.Endpoint, ledgerID ledger.ID) copyaudit.Baseline {
+func (auditor *auditor) getAuditBaseline(owner, oldCopy *cells.Endpoint, checkpointID checkpoint.ID) copyaudit.Baseline {
 	baseline := copyaudit.Baseline{}
 	getColumnVersion := func(table *transfer.Table, column tenancy.Column) string {
 		return owner.Catalog.Storage[table.Source.OID].Columns[column.Name] + "/" + oldCopy.Catalog.Storage[table.Target.OID].Columns[column.Name]
 	}
-	for _, table := range transfer.NewCatalog(owner.Catalog.Schema, oldCopy.Catalog.Schema, run.Lease.Tenant).Owned {
+	for _, table := range transfer.NewCatalog(owner.Catalog.Schema, oldCopy.Catalog.Schema, auditor.Lease.Tenant).Owned {
 		version := copyaudit.TableVersion{Columns: map[string]string{}}
 		getSignature := func(getStorageVersion func(catalog.StorageVersion) string) chunk.Signature {
-			return hashDependencies(table, fmt.Sprintln(owner.Identity, oldCopy.Identity, ledgerID), func(dependency *transfer.Table) string {
+			return hashDependencies(table, fmt.Sprintln(owner.Identity, oldCopy.Identity, checkpointID), func(dependency *transfer.Table) string {
 				// These columns decide which rows are the tenant's, and how the log names them.
 				return fmt.Sprintln(getStorageVersion(owner.Catalog.Storage[dependency.Source.OID]), getStorageVersion(oldCopy.Catalog.Storage[dependency.Target.OID]),
 					transfer.JoinColumns(slices.Concat(dependency.Source.Key, dependency.Source.OwnerColumns), func(column tenancy.Column) string { return getColumnVersion(dependency, column) }))
@@ -57,140 +57,163 @@ func (run *run) getAuditBaseline(owner, oldCopy *cells.Endpoint, ledgerID ledger
 	return baseline
 }
 
-// protectOldCopy precedes openLedger. If the owner has lost commits that the old copy has, as after a restore or an
+// protectOldCopy precedes openCheckpoint. If the owner has lost commits that the old copy has, as after a restore or an
 // asynchronous failover, it fails until a new audit is assigned. It then stores the rows that differ, since the
 // audit needs rounds, and those replace every row whose key or unique value the owner has written.
-func (run *run) protectOldCopy(ctx context.Context) error {
-	ledgerID, err := ledger.FindLostLedger(ctx, run.source.Control, run.target.Control, run.Lease.Tenant)
-	if err != nil || ledgerID == "" {
+func (auditor *auditor) protectOldCopy(ctx context.Context) error {
+	checkpointID, err := checkpoint.FindLostCheckpoint(ctx, auditor.source.Control, auditor.target.Control, auditor.Lease.Tenant)
+	if err != nil || checkpointID == "" {
 		return err
 	}
-	if string(ledgerID) != run.specification.GetCopyAudit().GetLostLedgerId() {
-		response, err := run.Authority.ReportLostLedger(ctx, &cellshiftv1.ReportLostLedgerRequest{Lease: run.JobLease, LedgerId: string(ledgerID)})
+	if string(checkpointID) != auditor.specification.GetCopyAudit().GetLostLedgerId() {
+		response, err := auditor.Authority.ReportLostLedger(ctx, &cellshiftv1.ReportLostLedgerRequest{Lease: auditor.JobLease, LedgerId: string(checkpointID)})
 		if err != nil {
 			return err
 		}
 		if response.GetIsAuditRunning() {
-			return fmt.Errorf("cell %s has lost commits that the old copy has, so the copy audit starts again", run.source.Name)
+			return fmt.Errorf("cell %s has lost commits that the old copy has, so the copy audit starts again", auditor.source.Name)
 		}
 	}
-	run.Status.SetWaitingFor("a comparison of the old copy, which has writes that an owner has lost")
-	defer run.Status.SetWaitingFor("")
-	return run.runWithKeepalive(ctx, func() error { return run.preserveDifferingRows(ctx) })
+	auditor.Status.SetWaitingFor("a comparison of the old copy, which has writes that an owner has lost")
+	defer auditor.Status.SetWaitingFor("")
+	return auditor.runWithKeepalive(ctx, func() error { return auditor.preserveDifferingRows(ctx) })
 }
 
 // preserveDifferingRows compares the old copy with the owner, without rounds.
-func (run *run) preserveDifferingRows(ctx context.Context) error {
+func (auditor *auditor) preserveDifferingRows(ctx context.Context) error {
 	comparison := copyaudit.DeletionAudit{
-		Applier: run.applier, Request: run.specification.GetCopyAudit().GetRequest(),
-		Pair:        verify.Pair{Source: verify.View{Pool: run.source.Reads}, Target: verify.View{Pool: run.target.Reads}},
-		OwnerSchema: run.source.Catalog.Schema, CopySchema: run.target.Catalog.Schema, Throttle: run.throttle,
-		ListSelections: cleanup.Purge{Pool: run.target.Reads}.ListSelections,
+		Applier: auditor.applier, Request: auditor.specification.GetCopyAudit().GetRequest(),
+		Pair:        verify.Pair{Source: verify.View{Pool: auditor.source.Reads}, Target: verify.View{Pool: auditor.target.Reads}},
+		OwnerSchema: auditor.source.Catalog.Schema, CopySchema: auditor.target.Catalog.Schema, Throttle: auditor.throttle,
+		ListSelections: cleanup.Purge{Pool: auditor.target.Reads}.ListSelections,
 	}
 	return comparison.PreserveRows(ctx)
 }
 
 // prepareCopyAudit sets run.copyAudit if the target is an old copy under audit. It precedes the loading of the chunks.
-func (run *run) prepareCopyAudit(ctx context.Context, ledgerID ledger.ID) error {
-	request := run.specification.GetCopyAudit()
+func (auditor *auditor) prepareCopyAudit(ctx context.Context, checkpointID checkpoint.ID) error {
+	request := auditor.specification.GetCopyAudit()
 	if request == nil {
 		return nil
 	}
 	// A catalog from the middle of an upgrade would become the baseline, and the rest of the upgrade would explain every difference.
-	if err := (auditedRun{run}).CheckCatalogs(ctx); err != nil {
+	if err := auditor.catalogs.checkCells(ctx); err != nil {
 		return err
 	}
-	tables, err := copyaudit.ListContinuousTables(ctx, run.applier, run.getAuditBaseline(run.source, run.target, ledgerID), request.GetHasLogGap())
-	run.copyAudit = &copyaudit.Audit{Replication: auditedRun{run}, Applier: run.applier, Request: request.GetRequest(), ContinuousTables: tables}
+	tables, err := copyaudit.ListContinuousTables(ctx, auditor.applier, auditor.getAuditBaseline(auditor.source, auditor.target, checkpointID), request.GetHasLogGap())
+	auditor.copyAudit = &copyaudit.Audit{Replication: auditedRun{auditor.run}, Applier: auditor.applier, Request: request.GetRequest(), ContinuousTables: tables}
 	return err
 }
 
 // auditCopy runs the copy audit, if there is one, and allows repairs once the authority no longer protects the target.
-func (run *run) auditCopy(ctx context.Context) error {
-	if run.specification.GetCopyAudit().GetState() == cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING {
-		if err := run.finishCopyAudit(ctx); err != nil {
+func (auditor *auditor) auditCopy(ctx context.Context) error {
+	if auditor.specification.GetCopyAudit().GetState() == cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING {
+		if err := auditor.finishCopyAudit(ctx); err != nil {
 			return fmt.Errorf("copy audit: %w", err)
 		}
 	}
-	for run.GetSpecification().GetCopyAudit() != nil {
+	for auditor.GetSpecification().GetCopyAudit() != nil {
 		if err := pg.Sleep(ctx, auditPollInterval); err != nil {
 			return err
 		}
 	}
-	run.tracker.AllowRepairs()
+	auditor.tracker.AllowRepairs()
 	return nil
 }
 
-func (run *run) finishCopyAudit(ctx context.Context) error {
+func (auditor *auditor) finishCopyAudit(ctx context.Context) error {
 	if err := copyaudit.WaitWhileHeld(ctx, "audit/hold"); err != nil {
 		return err
 	}
-	if err := run.restorePreservedRows(ctx); err != nil {
+	if err := auditor.restorePreservedRows(ctx); err != nil {
 		return err
 	}
-	if err := run.compareOldCopy(ctx); err != nil {
+	if err := auditor.compareOldCopy(ctx); err != nil {
 		return err
 	}
-	return run.reportCopyAudit(ctx)
+	return auditor.reportCopyAudit(ctx)
 }
 
-func (run *run) reportCopyAudit(ctx context.Context) error {
-	result, err := run.copyAudit.ReadResult(ctx)
+func (auditor *auditor) reportCopyAudit(ctx context.Context) error {
+	result, err := auditor.copyAudit.ReadResult(ctx)
 	if err != nil {
 		return err
 	}
 	if result.GetUnexplainedCount() > 0 {
-		run.Logger.Error("the old copy differs from the owner", "keys", result.GetUnexplainedCount(), "first", result.GetDifferences()[0])
+		auditor.Logger.Error("the old copy differs from the owner", "keys", result.GetUnexplainedCount(), "first", result.GetDifferences()[0])
 	}
 	failpoint.Reach("audit/before-finish")
-	_, err = run.Authority.FinishCopyAudit(ctx, &cellshiftv1.FinishCopyAuditRequest{Lease: run.JobLease, Result: result})
+	_, err = auditor.Authority.FinishCopyAudit(ctx, &cellshiftv1.FinishCopyAuditRequest{Lease: auditor.JobLease, Result: result})
 	return err
 }
 
 // compareOldCopy also records which writes of migrations it covers. The report of a write makes the authority repeat
 // every chunk's comparison, whereas an unreported one can have followed the comparisons of an earlier run.
-func (run *run) compareOldCopy(ctx context.Context) error {
+func (auditor *auditor) compareOldCopy(ctx context.Context) error {
 	var writes []fence.MigrationWrite
-	if err := run.target.Reads.Use(ctx, func(conn *pgx.Conn) (err error) {
-		writes, err = fence.ListUnauditedMigrationWrites(ctx, conn, run.Lease.Tenant)
+	if err := auditor.target.Reads.Use(ctx, func(conn *pgx.Conn) (err error) {
+		writes, err = fence.ListUnauditedMigrationWrites(ctx, conn, auditor.Lease.Tenant)
 		return err
 	}); err != nil {
 		return err
 	}
 	writes = slices.DeleteFunc(writes, func(write fence.MigrationWrite) bool { return !write.IsReported })
-	if err := run.copyAudit.CompareChunks(ctx); err != nil || len(writes) == 0 {
+	if err := auditor.copyAudit.CompareChunks(ctx); err != nil || len(writes) == 0 {
 		return err
 	}
-	return run.applier.UseTarget(ctx, func(conn *pgx.Conn) error {
-		return fence.MarkMigrationWritesAudited(ctx, conn, run.Lease.Tenant, writes)
+	return auditor.applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		return fence.MarkMigrationWritesAudited(ctx, conn, auditor.Lease.Tenant, writes)
 	})
 }
 
 // auditedRun implements copyaudit.Replication.
 type auditedRun struct{ *run }
 
+// requestDelayedSnapshots returns no pair before the auditDelay of a busy tenant.
+func (run auditedRun) requestDelayedSnapshots(ctx context.Context) (*snapshotPair, error) {
+	for {
+		pair, err := run.requestSnapshots(ctx)
+		// The round of pair has measured the tenant's rate.
+		delay := time.Until(run.startedAt.Add(auditDelay))
+		if err != nil || delay <= 0 || !run.isTenantBusy.Load() {
+			return pair, err
+		}
+		pair.close()
+		if err := pg.Sleep(ctx, delay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (run auditedRun) getPacedViews() verify.Pair {
+	return verify.Pair{
+		Source: verify.View{Pool: run.source.Reads, GetPacingSQL: run.throttle.GetPacingSQL},
+		Target: verify.View{Pool: run.target.Reads, GetPacingSQL: run.throttle.GetPacingSQL},
+	}
+}
+
+func (run auditedRun) RunSweeps(ctx context.Context, sweeps []*chunk.Sweep, restricted map[string]*transfer.Table) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSweeps)
+	for _, sweep := range sweeps {
+		job := sweepJob{run: run.run, Sweep: sweep, views: run.getPacedViews(), restricted: restricted, requestSnapshots: run.requestDelayedSnapshots}
+		group.Go(func() error { return job.sweepTable(ctx) })
+	}
+	return group.Wait()
+}
+
 func (run auditedRun) CompareBatches(ctx context.Context, batches []chunk.Batch, compare func(context.Context, copyaudit.Snapshots, chunk.Batch) error) error {
 	var closers sync.WaitGroup
 	defer closers.Wait()
 	streams, ctx := run.throttle.NewGroup(ctx)
 	for len(batches) > 0 {
-		pair, err := run.requestSnapshots(ctx)
+		pair, err := run.requestDelayedSnapshots(ctx)
 		if err != nil {
 			return streams.Abort(err)
 		}
-		// The round of pair has measured the tenant's rate.
-		if delay := time.Until(run.startedAt.Add(auditDelay)); delay > 0 && run.isTenantBusy.Load() {
-			pair.close()
-			if err := pg.Sleep(ctx, delay); err != nil {
-				return streams.Abort(err)
-			}
-			continue
-		}
 		// The target's write sessions stay free for the differences that are recorded during a listing.
-		snapshots := copyaudit.Snapshots{HasWaitingSubtrees: pair.hasWaitingSubtrees, Pair: verify.Pair{
-			Source: verify.View{Pool: run.source.Reads, Snapshot: pair.source.ID, GetPacingSQL: run.throttle.GetPacingSQL},
-			Target: verify.View{Pool: run.target.Reads, Snapshot: pair.target.ID, GetPacingSQL: run.throttle.GetPacingSQL},
-		}}
+		snapshots := copyaudit.Snapshots{HasWaitingSubtrees: pair.hasWaitingSubtrees, Pair: run.getPacedViews()}
+		snapshots.Source.Snapshot, snapshots.Target.Snapshot = pair.source.ID, pair.target.ID
 		takeBatch := func() (batch chunk.Batch) {
 			if len(batches) > 0 {
 				batch, batches = batches[0], batches[1:]
@@ -218,5 +241,5 @@ func (run auditedRun) WaitForSubtrees(ctx context.Context) error {
 }
 
 func (run auditedRun) CheckCatalogs(ctx context.Context) error {
-	return cmp.Or(run.source.CheckCatalog(ctx), run.target.CheckCatalog(ctx))
+	return run.catalogs.checkCells(ctx)
 }

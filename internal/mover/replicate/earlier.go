@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
@@ -65,7 +65,7 @@ func getTriggerVersion(endpoint *cells.Endpoint) fence.TriggerVersion {
 	hash := sha256.New()
 	for _, table := range endpoint.Catalog.Schema.Tables {
 		if table.Kind != tenancy.KindLocal {
-			fmt.Fprintln(hash, endpoint.Catalog.Fingerprints[table.OID])
+			fmt.Fprintln(hash, endpoint.Catalog.KeyFingerprints[table.OID])
 		}
 	}
 	return fence.TriggerVersion(fmt.Sprintf("%.16x", hash.Sum(nil)))

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+
+	"github.com/cellshift/cellshift/internal/util/errgroup"
 )
 
 const (
@@ -18,47 +18,47 @@ const (
 )
 
 // vacuumDuringCopy does the work of vacuumTarget for the verified tables, until the last chunk is copied.
-func (run *run) vacuumDuringCopy(ctx context.Context) error {
+func (maintainer *targetMaintainer) vacuumDuringCopy(ctx context.Context) error {
 	var estimatedRowCount int64
-	for _, rowCount := range run.estimatedRows {
+	for _, rowCount := range maintainer.estimatedRows {
 		estimatedRowCount += rowCount
 	}
 	if estimatedRowCount < minVacuumedRowCount {
 		return nil
 	}
-	if tableCount := len(run.estimatedRows); tableCount >= minVacuumedTableCount && !run.GetSpecification().GetIsReverse() {
-		run.Status.SetPendingVacuums(tableCount, false)
+	if tableCount := len(maintainer.estimatedRows); tableCount >= minVacuumedTableCount && !maintainer.GetSpecification().GetIsReverse() {
+		maintainer.Status.SetPendingVacuums(tableCount, false)
 	}
 	for verifiedCount, minStatementCount := 0, minVacuumedTableCount; ; {
-		relations, err := run.tracker.WaitForVerifiedTables(ctx, verifiedCount+minVacuumedTableCount)
+		relations, err := maintainer.tracker.WaitForVerifiedTables(ctx, verifiedCount+minVacuumedTableCount)
 		if err != nil || relations == nil {
 			return err
 		}
 		verifiedCount = len(relations)
-		statements, err := run.listDueVacuums(ctx, relations)
+		statements, err := maintainer.listDueVacuums(ctx, relations)
 		if err == nil && len(statements) >= minStatementCount {
 			minStatementCount = 1
-			err = run.runDuringCopy(ctx, statements)
+			err = maintainer.runDuringCopy(ctx, statements)
 		}
 		if err != nil {
-			return fmt.Errorf("vacuum %s: %w", run.target.Name, err)
+			return fmt.Errorf("vacuum %s: %w", maintainer.target.Name, err)
 		}
 	}
 }
 
 // runDuringCopy omits the statements that have not started when the copy ends.
-func (run *run) runDuringCopy(ctx context.Context, statements []string) error {
+func (maintainer *targetMaintainer) runDuringCopy(ctx context.Context, statements []string) error {
 	queue := make(chan string, len(statements))
 	for _, sql := range statements {
 		queue <- sql
 	}
 	close(queue)
-	hasWork := func() bool { return len(queue) > 0 && run.tracker.GetPhase() == cellshiftv1.Phase_PHASE_COPYING }
+	hasWork := func() bool { return len(queue) > 0 && maintainer.tracker.GetPhase() == cellshiftv1.Phase_PHASE_COPYING }
 	group, ctx := errgroup.WithContext(ctx)
 	runSlice := func() (err error) {
 		for start := time.Now(); err == nil && hasWork() && time.Since(start) < earlyVacuumSlice; {
 			if sql, isOpen := <-queue; isOpen {
-				err = run.executeVacuum(ctx, sql)
+				err = maintainer.executeVacuum(ctx, sql)
 			}
 		}
 		return err
@@ -66,7 +66,7 @@ func (run *run) runDuringCopy(ctx context.Context, statements []string) error {
 	for range earlyVacuumStreamCount {
 		group.Go(func() (err error) {
 			for err == nil && hasWork() {
-				err = run.throttle.RunRead(ctx, runSlice)
+				err = maintainer.throttle.RunRead(ctx, runSlice)
 			}
 			return err
 		})

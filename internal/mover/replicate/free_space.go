@@ -8,13 +8,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/preflight"
 )
-
-// maxUnmeasuredBytes is the largest tenant that can move to a cell with neither a declared capacity nor a measurable free space.
-const maxUnmeasuredBytes = minReserveBytes * reserveDivisor
 
 // checkFreeSpaceSQL divides the bytes $2 of each of the tables $1 among its partitions. The tablespaces of their indexes need only the margin.
 const checkFreeSpaceSQL = `
@@ -28,40 +25,39 @@ const checkFreeSpaceSQL = `
 	FROM (SELECT tablespace_oid, sum(byte_count)::bigint AS byte_count FROM relation GROUP BY 1) AS total`
 
 // isLoadingTarget is true for a move, other than a revert, that is not ready.
-func (run *run) isLoadingTarget() bool {
-	return run.phase < cellshiftv1.Phase_PHASE_READY && !run.specification.GetIsReverse() && !run.specification.GetIsRevert()
+func (maintainer *targetMaintainer) isLoadingTarget() bool {
+	return maintainer.phase < cellshiftv1.Phase_PHASE_READY && !maintainer.specification.GetIsReverse() && !maintainer.specification.GetIsRevert()
 }
 
 // checkSpaceForCopy precedes the copy of each run. It returns whether the target can measure its free space.
-func (run *run) checkSpaceForCopy(ctx context.Context) (isMeasured bool, err error) {
-	if !run.isLoadingTarget() {
+func (maintainer *targetMaintainer) checkSpaceForCopy(ctx context.Context) (isMeasured bool, err error) {
+	if !maintainer.isLoadingTarget() {
 		return false, nil
 	}
-	progress, remainingFraction := run.GetProgress(), 0.0
-	if !run.hasRetainedRows {
+	progress, remainingFraction := maintainer.GetProgress(), 0.0
+	if !maintainer.hasRetainedRows {
 		remainingFraction = max(0, 1-float64(progress.GetBytesCopied())/float64(max(1, progress.GetBytesEstimated())))
 	}
-	err = run.checkFreeSpace(ctx, run.target.Control, remainingFraction)
+	err = maintainer.checkFreeSpace(ctx, maintainer.target.Control, remainingFraction)
 	if !pg.HasCode(err, pgerrcode.InvalidSchemaName, pgerrcode.UndefinedFunction, pgerrcode.InsufficientPrivilege, pgerrcode.FeatureNotSupported) {
 		return err == nil, err
 	}
-	if !run.specification.GetChecksCapacity() && remainingFraction == 1 && progress.GetBytesEstimated() > maxUnmeasuredBytes {
-		return false, fmt.Errorf("%w: the free space of cell %s is unknown, and the tenant has about %s; repeat `cellshift cell add` with --capacity, or with a superuser's DSN",
-			transfer.ErrUnmovable, run.target.Name, textformat.FormatBytes(progress.GetBytesEstimated()))
+	if problem := preflight.CheckUnknownSpace(maintainer.target.Name, progress.GetBytesEstimated()); problem != nil && !maintainer.specification.GetChecksCapacity() && remainingFraction == 1 {
+		return false, fmt.Errorf("%w: %s; %s", transfer.ErrUnmovable, problem.GetDescription(), problem.GetRemedy())
 	}
 	return false, nil
 }
 
 // checkFreeSpace fails with SQLSTATE 53100 unless the target's volumes have room for fraction of the tenant's rows, and a margin for its residents.
-func (run *run) checkFreeSpace(ctx context.Context, conn *pgx.Conn, fraction float64) error {
+func (maintainer *targetMaintainer) checkFreeSpace(ctx context.Context, conn *pgx.Conn, fraction float64) error {
 	var tables []uint32
 	var byteCounts []int64
-	for _, table := range run.applier.Catalog.Owned {
-		share := min(1, float64(run.estimatedRows[table.GetName()])/float64(max(1, table.Source.GetEstimatedRows())))
-		tables, byteCounts = append(tables, table.Target.OID), append(byteCounts, int64(fraction*share*float64(table.Source.GetEstimatedBytes())))
+	for _, table := range maintainer.applier.Catalog.Owned {
+		tenantFraction := min(1, float64(maintainer.estimatedRows[table.GetName()])/float64(max(1, table.Source.GetEstimatedRows())))
+		tables, byteCounts = append(tables, table.Target.OID), append(byteCounts, int64(fraction*tenantFraction*float64(table.Source.GetEstimatedBytes())))
 	}
 	if _, err := conn.Exec(ctx, checkFreeSpaceSQL, tables, byteCounts); err != nil {
-		return fmt.Errorf("check the free space of %s: %w", run.target.Name, err)
+		return fmt.Errorf("check the free space of %s: %w", maintainer.target.Name, err)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/global"
+	"github.com/cellshift/cellshift/internal/feature/global"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -23,12 +23,12 @@ const (
 )
 
 // checkGlobalTables is a cutover gate. It keeps an attempt from pausing the tenant for a replica that is not catching up.
-func (run *run) checkGlobalTables(ctx context.Context) (*waitReason, error) {
-	tableCount := len(global.ListTables(run.source.Catalog.Schema))
+func (cellChecks *cellChecker) checkGlobalTables(ctx context.Context) (*waitReason, error) {
+	tableCount := len(global.ListTables(cellChecks.source.Catalog.Schema))
 	if tableCount == 0 {
 		return nil, nil
 	}
-	for _, endpoint := range []*cells.Endpoint{run.source, run.target} {
+	for _, endpoint := range []*cells.Endpoint{cellChecks.source, cellChecks.target} {
 		err := endpoint.Reads.Use(ctx, func(conn *pgx.Conn) error {
 			timeout := globalGateTimeout
 			// A slow gate delays its next evaluation.
@@ -47,11 +47,11 @@ func (run *run) checkGlobalTables(ctx context.Context) (*waitReason, error) {
 }
 
 // runAttemptInBarrier calls runAttempt within a global.Barrier, if the cells have global tables.
-func (run *run) runAttemptInBarrier(ctx context.Context, attempt *cutover.Cutover) error {
-	if len(global.ListTables(run.source.Catalog.Schema)) == 0 {
-		return run.runAttempt(ctx, attempt)
+func (cellChecks *cellChecker) runAttemptInBarrier(ctx context.Context, attempt *cutover.Cutover) error {
+	if len(global.ListTables(cellChecks.source.Catalog.Schema)) == 0 {
+		return cellChecks.runAttempt(ctx, attempt)
 	}
-	barrier, err := run.openBarrier(ctx)
+	barrier, err := cellChecks.openBarrier(ctx)
 	if err == nil {
 		defer barrier.Close()
 		attempt.SealedSteps = append(attempt.SealedSteps, cutover.SealedStep{
@@ -60,11 +60,11 @@ func (run *run) runAttemptInBarrier(ctx context.Context, attempt *cutover.Cutove
 				return barrier.WaitForTarget(ctx, attempt.Limits.GetDrainTimeout())
 			},
 		})
-		if err = global.RevokeExemption(ctx, run.target.Control, run.Lease.Tenant); err == nil {
-			err = run.runAttempt(ctx, attempt)
+		if err = global.RevokeExemption(ctx, cellChecks.target.Control, cellChecks.Lease.Tenant); err == nil {
+			err = cellChecks.runAttempt(ctx, attempt)
 		}
 		if err != nil {
-			run.exemptCopy(ctx, barrier)
+			cellChecks.exemptCopy(ctx, barrier)
 		}
 	}
 	if errors.Is(err, global.ErrNotCurrent) {
@@ -73,10 +73,10 @@ func (run *run) runAttemptInBarrier(ctx context.Context, attempt *cutover.Cutove
 	return err
 }
 
-func (run *run) openBarrier(ctx context.Context) (*global.Barrier, error) {
+func (cellChecks *cellChecker) openBarrier(ctx context.Context) (*global.Barrier, error) {
 	ctx, cancel := context.WithTimeout(ctx, cells.HealthTimeout)
 	defer cancel()
-	return global.OpenBarrier(ctx, global.Cell{Name: run.source.Name, DSN: run.source.DSN}, global.Cell{Name: run.target.Name, DSN: run.target.DSN})
+	return global.OpenBarrier(ctx, global.Cell{Name: cellChecks.source.Name, DSN: cellChecks.source.DSN}, global.Cell{Name: cellChecks.target.Name, DSN: cellChecks.target.DSN})
 }
 
 // exemptionState records the attempts to exempt the copy from the referential actions of deleted global rows.
@@ -86,38 +86,38 @@ type exemptionState struct {
 }
 
 // ensureExemption is a start step, and precedes each ordinary round. It never fails: without the exemption, a deletion only costs a new verification.
-func (run *run) ensureExemption(ctx context.Context) error {
-	if run.exemption.isGranted || time.Now().Before(run.exemption.retryAt) || len(global.ListTables(run.source.Catalog.Schema)) == 0 {
+func (cellChecks *cellChecker) ensureExemption(ctx context.Context) error {
+	if cellChecks.exemption.isGranted || time.Now().Before(cellChecks.exemption.retryAt) || len(global.ListTables(cellChecks.source.Catalog.Schema)) == 0 {
 		return nil
 	}
-	barrier, err := run.openBarrier(ctx)
+	barrier, err := cellChecks.openBarrier(ctx)
 	if err != nil {
-		run.recordExemption(err)
+		cellChecks.recordExemption(err)
 		return nil
 	}
 	defer barrier.Close()
-	run.exemptCopy(ctx, barrier)
+	cellChecks.exemptCopy(ctx, barrier)
 	return nil
 }
 
-func (run *run) exemptCopy(ctx context.Context, barrier *global.Barrier) {
+func (cellChecks *cellChecker) exemptCopy(ctx context.Context, barrier *global.Barrier) {
 	ctx, cancel := context.WithTimeout(ctx, cells.HealthTimeout)
 	defer cancel()
-	run.recordExemption(barrier.ExemptCopy(ctx, run.source.Control, run.target.Control, run.Lease))
+	cellChecks.recordExemption(barrier.ExemptCopy(ctx, cellChecks.source.Control, cellChecks.target.Control, cellChecks.Lease))
 }
 
-func (run *run) recordExemption(err error) {
-	run.exemption = exemptionState{isGranted: err == nil, retryAt: time.Now().Add(exemptionRetryDelay)}
+func (cellChecks *cellChecker) recordExemption(err error) {
+	cellChecks.exemption = exemptionState{isGranted: err == nil, retryAt: time.Now().Add(exemptionRetryDelay)}
 	if err != nil {
-		run.Logger.Info("the copy may not be exempt from the deletions of global rows yet", "error", err)
+		cellChecks.Logger.Info("the copy may not be exempt from the deletions of global rows yet", "error", err)
 	}
 }
 
 // discardFormerRequests is a start step. It deletes the assignment requests for tables that the tenancy file has
 // since declared global or immutable: no round would settle them, and the seal fails while one exists.
-func (run *run) discardFormerRequests(ctx context.Context) error {
+func (cellChecks *cellChecker) discardFormerRequests(ctx context.Context) error {
 	var names []string
-	for _, table := range run.source.Catalog.Schema.Tables {
+	for _, table := range cellChecks.source.Catalog.Schema.Tables {
 		if table.Kind == tenancy.KindGlobal || table.Kind == tenancy.KindShared {
 			names = append(names, table.Name.Quote())
 		}
@@ -125,6 +125,6 @@ func (run *run) discardFormerRequests(ctx context.Context) error {
 	if len(names) == 0 {
 		return nil
 	}
-	_, err := run.source.Control.Exec(ctx, `DELETE FROM cellshift.assignment_request WHERE tenant = $1 AND relation = ANY ($2)`, run.Lease.Tenant, names)
+	_, err := cellChecks.source.Control.Exec(ctx, `DELETE FROM cellshift.assignment_request WHERE tenant = $1 AND relation = ANY ($2)`, cellChecks.Lease.Tenant, names)
 	return err
 }

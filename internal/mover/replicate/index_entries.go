@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/mover/chunk"
-	"github.com/cellshift/cellshift/internal/mover/closure"
-	"github.com/cellshift/cellshift/internal/mover/indexcheck"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/data/chunk"
+	"github.com/cellshift/cellshift/internal/data/indexcheck"
+	"github.com/cellshift/cellshift/internal/data/refcheck"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/errgroup"
 )
 
 // indexGate keeps a cutover from changing a row's index entries. A scan checks all rows once, and
@@ -48,15 +48,15 @@ func (scan *indexScan) getViolation() *waitReason {
 }
 
 // checkIndexEntries is a cutover gate. It starts a new scan after a violation, and after a change of the indexes.
-func (run *run) checkIndexEntries(ctx context.Context) (*waitReason, error) {
+func (maintainer *targetMaintainer) checkIndexEntries(ctx context.Context) (*waitReason, error) {
 	var checker *indexcheck.Checker
-	if err := run.source.Reads.Use(ctx, func(conn *pgx.Conn) (err error) {
-		checker, err = indexcheck.LoadChecker(ctx, conn, run.source.Name, run.source.Catalog.Schema)
+	if err := maintainer.source.Reads.Use(ctx, func(conn *pgx.Conn) (err error) {
+		checker, err = indexcheck.LoadChecker(ctx, conn, maintainer.source.Name, maintainer.source.Catalog.Schema)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	gate := &run.indexGate
+	gate := &maintainer.indexGate
 	if gate.previousViolation != nil && !gate.previousChecker.IsEquivalent(checker) {
 		gate.previousViolation = nil
 	}
@@ -67,7 +67,7 @@ func (run *run) checkIndexEntries(ctx context.Context) (*waitReason, error) {
 		}
 		select {
 		case <-gate.scan.finished:
-		case <-time.After(maxClosureWait):
+		case <-time.After(maxReferenceCheckWait):
 			return cmp.Or(gate.previousViolation, indexScanWait), nil
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
@@ -81,11 +81,11 @@ func (run *run) checkIndexEntries(ctx context.Context) (*waitReason, error) {
 	}
 }
 
-func (run *run) serveIndexScans(ctx context.Context) error {
+func (maintainer *targetMaintainer) serveIndexScans(ctx context.Context) error {
 	for {
 		select {
-		case scan := <-run.indexGate.requests:
-			if err := run.scanIndexEntries(ctx, scan); err != nil {
+		case scan := <-maintainer.indexGate.requests:
+			if err := maintainer.scanIndexEntries(ctx, scan); err != nil {
 				return fmt.Errorf("check the entries of indexes: %w", err)
 			}
 			close(scan.finished)
@@ -95,10 +95,10 @@ func (run *run) serveIndexScans(ctx context.Context) error {
 	}
 }
 
-func (run *run) scanIndexEntries(ctx context.Context, scan *indexScan) error {
-	selections, err := run.listIndexedRanges(ctx, scan.checker)
+func (maintainer *targetMaintainer) scanIndexEntries(ctx context.Context, scan *indexScan) error {
+	selections, err := maintainer.listIndexedRanges(ctx, scan.checker)
 	runRead := func(read func(*pgx.Conn) error) error {
-		return run.throttle.RunRead(ctx, func() error { return run.source.Reads.Use(ctx, read) })
+		return maintainer.throttle.RunSourceRead(ctx, func() error { return maintainer.source.Reads.Use(ctx, read) })
 	}
 	for ; len(selections) > 0 && err == nil && scan.getViolation() == nil; selections = selections[1:] {
 		err = scan.checkRows(ctx, scan.checker, selections[0], runRead)
@@ -107,20 +107,20 @@ func (run *run) scanIndexEntries(ctx context.Context, scan *indexScan) error {
 }
 
 // listIndexedRanges returns FROM and WHERE clauses for the tenant's chunks, and for all rows of the tables from which it copies rows on demand.
-func (run *run) listIndexedRanges(ctx context.Context, checker *indexcheck.Checker) (selections []string, err error) {
-	for _, batch := range run.tracker.ListBatches() {
+func (maintainer *targetMaintainer) listIndexedRanges(ctx context.Context, checker *indexcheck.Checker) (selections []string, err error) {
+	for _, batch := range maintainer.tracker.ListBatches() {
 		for _, selected := range batch.GetRanges() {
 			if checker.HasIndex(selected.Table.Source.Table) {
 				selections = append(selections, selected.Table.Source.GetRangeSQL(selected.Range))
 			}
 		}
 	}
-	for _, table := range run.source.Catalog.Schema.Tables {
+	for _, table := range maintainer.source.Catalog.Schema.Tables {
 		if table.Kind != tenancy.KindShared || !checker.HasIndex(table) {
 			continue
 		}
-		side := transfer.Side{Table: table, Tenant: run.Lease.Tenant}
-		ranges, err := chunk.DivideTableRange(ctx, run.source.Reads, side, transfer.Range{}, run.ChunkBytes)
+		side := transfer.Side{Table: table, Tenant: maintainer.Lease.Tenant}
+		ranges, err := chunk.DivideTableRange(ctx, maintainer.source.Reads, side, transfer.Range{}, maintainer.ChunkBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -132,13 +132,13 @@ func (run *run) listIndexedRanges(ctx context.Context, checker *indexcheck.Check
 }
 
 // checkChangedIndexEntries is a round's part of the check.
-func (run *run) checkChangedIndexEntries(ctx context.Context, scan *indexScan, keySets ...keysByTable) error {
+func (maintainer *targetMaintainer) checkChangedIndexEntries(ctx context.Context, scan *indexScan, keySets ...keysByTable) error {
 	if scan == nil {
 		return nil
 	}
 	var group errgroup.Group
-	group.SetLimit(closure.MaxConcurrentReads)
-	runRead := func(read func(*pgx.Conn) error) error { return run.source.Reads.Use(ctx, read) }
+	group.SetLimit(refcheck.MaxConcurrentReads)
+	runRead := func(read func(*pgx.Conn) error) error { return maintainer.source.Reads.Use(ctx, read) }
 	for _, keySet := range keySets {
 		for table, keys := range keySet {
 			if !scan.checker.HasIndex(table.Source.Table) {

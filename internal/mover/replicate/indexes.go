@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/mover/indexbuild"
+	"github.com/cellshift/cellshift/internal/data/indexbuild"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 // errTargetServing ends a run, because its copy streams would starve an index build of its locks.

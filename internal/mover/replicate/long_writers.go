@@ -13,20 +13,22 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/backoff"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/fence"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/backoff"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 const (
 	// interventionDelay is how long the move waits for long writers to end by themselves.
 	interventionDelay = 500 * time.Millisecond
-	// holdsPerLongFreeze is more than one, because routers may learn the long transactions only during the first hold.
-	holdsPerLongFreeze = 2
-	// maxHoldDuration leaves a held request a second of the 5 s that it may wait.
-	maxHoldDuration = 4 * time.Second
+	// delaysPerLongFreeze is more than one, because routers may learn the long transactions only during the first hold.
+	delaysPerLongFreeze = 2
+	// maxDelayDuration leaves a held request a second of the 5 s that it may wait.
+	maxDelayDuration = 4 * time.Second
+	// attemptStartRoundTrips covers the steps between the end of a round and the routers' receipt of an attempt.
+	attemptStartRoundTrips = 6
 	// The interval between interventions doubles from initialInterventionInterval to maxAttemptDelay.
 	initialInterventionInterval = time.Second
 	// maxInterventionCount limits how often one request of a cutover holds the tenant's writes, unless it may cancel the long ones.
@@ -37,8 +39,8 @@ const (
 	writerAgeLifetime   = 10 * time.Second
 	maxNamedWriterCount = 3
 	// minCancelledAge exempts short writers. A freeze that cancels waits up to this long for one.
-	minCancelledAge          = time.Second
-	cancellationPollInterval = 20 * time.Millisecond
+	minCancelledAge    = time.Second
+	writerPollInterval = 20 * time.Millisecond
 )
 
 // intervention is a way to reach a moment without a long writer.
@@ -46,9 +48,9 @@ type intervention int
 
 const (
 	interventionNone intervention = iota
-	// interventionHold makes routers delay new long transactions, while open ones finish and short ones continue.
+	// interventionDelayWriters makes routers delay new long transactions, while open ones finish and short ones continue.
 	// If the tenant's edges keep ending, the fence delays those writes meanwhile.
-	interventionHold
+	interventionDelayWriters
 	// interventionLongFreeze attempts the cutover with the longest lock timeout, and so delays every write.
 	interventionLongFreeze
 	// interventionCancellation attempts the cutover near the end of a hold, and terminates the writers that remain.
@@ -82,6 +84,12 @@ func (history *writerHistory) mayIntervene(now time.Time) bool {
 	return history.interventionCount < maxInterventionCount && !now.Before(history.nextInterventionAt)
 }
 
+// canRoundOutlastHold reports whether a hold is in effect, and could end during a round that starts now.
+func (schedule cutoverSchedule) canRoundOutlastHold(now time.Time) bool {
+	remaining := schedule.writers.interventionEnd.Sub(now)
+	return remaining > 0 && remaining < schedule.peakRoundDuration+attemptStartRoundTrips*schedule.limits.RoundTrip
+}
+
 // chooseIntervention applies while there is a long writer.
 func (schedule cutoverSchedule) chooseIntervention(now time.Time) intervention {
 	switch history := schedule.writers; {
@@ -89,10 +97,10 @@ func (schedule cutoverSchedule) chooseIntervention(now time.Time) intervention {
 		return schedule.chooseCancellationStep(now)
 	case now.Sub(history.blockedSince) < interventionDelay || !history.mayIntervene(now) || history.greatestAge >= maxWriterAge:
 		return interventionNone
-	case history.interventionCount%(holdsPerLongFreeze+1) == holdsPerLongFreeze && history.greatestAge < schedule.limits.GetMaxLockTimeout():
+	case history.interventionCount%(delaysPerLongFreeze+1) == delaysPerLongFreeze && history.greatestAge < schedule.limits.GetMaxLockTimeout():
 		return interventionLongFreeze
 	}
-	return interventionHold
+	return interventionDelayWriters
 }
 
 func (schedule cutoverSchedule) mayCancelWriters(now time.Time) bool {
@@ -103,18 +111,18 @@ func (schedule cutoverSchedule) mayCancelWriters(now time.Time) bool {
 // chooseCancellationStep lets the writers that can finish within a hold do so first. Only a repetition waits for the backoff.
 func (schedule cutoverSchedule) chooseCancellationStep(now time.Time) intervention {
 	history := schedule.writers
-	isHoldRecent := now.Before(history.interventionEnd.Add(initialInterventionInterval))
+	isDelayRecent := now.Before(history.interventionEnd.Add(initialInterventionInterval))
 	switch {
-	case isHoldRecent && !history.cancelAt.IsZero() && !now.Before(history.cancelAt):
+	case isDelayRecent && !history.cancelAt.IsZero() && !now.Before(history.cancelAt):
 		return interventionCancellation
-	case isHoldRecent || history.hasCancelled && now.Before(history.nextInterventionAt):
+	case isDelayRecent || history.hasCancelled && now.Before(history.nextInterventionAt):
 		return interventionNone
 	}
-	return interventionHold
+	return interventionDelayWriters
 }
 
-// recordHold returns whether a cancellation follows the hold. That leaves the last tenth of duration for its attempt.
-func (schedule *cutoverSchedule) recordHold(now time.Time, duration time.Duration) (cancelsWriters bool) {
+// recordDelay returns whether a cancellation follows the hold. That leaves the last tenth of duration for its attempt.
+func (schedule *cutoverSchedule) recordDelay(now time.Time, duration time.Duration) (cancelsWriters bool) {
 	schedule.recordIntervention(now, now.Add(duration))
 	schedule.writers.holdCount++
 	if !schedule.mayCancelWriters(now) {
@@ -158,6 +166,9 @@ func (loop *roundLoop) checkWriters(ctx context.Context) error {
 // sampleWriters returns all of the tenant's writers, the oldest first.
 func (loop *roundLoop) sampleWriters(ctx context.Context) ([]fence.Writer, error) {
 	writers, err := fence.ListLongWriters(ctx, loop.source.Control, loop.Lease.Tenant, 0)
+	if loop.schedule.discountsWriteDelay() {
+		discountWriteDelay(writers)
+	}
 	var oldestAge time.Duration
 	if len(writers) > 0 {
 		oldestAge = writers[0].Age
@@ -185,21 +196,24 @@ func (loop *roundLoop) describeWriters(writers []fence.Writer) *waitReason {
 		description += ". The mover cannot cancel the " + fence.AddRemedy(writers[uncancellable].Description)
 	case schedule.cancelWritersAfter > 0:
 		description += fmt.Sprintf(". Long writers are cancelled once they have delayed the cutover for %s", schedule.cancelWritersAfter)
-	case max(writers[0].Age, schedule.writers.greatestAge) >= maxWriterAge || schedule.writers.interventionCount > holdsPerLongFreeze:
+	case max(writers[0].Age, schedule.writers.greatestAge) >= maxWriterAge || schedule.writers.interventionCount > delaysPerLongFreeze:
 		description += fmt.Sprintf(". No write may wait more than %s for it, so shorten or suspend that work, end it with pg_terminate_backend(pid), "+
 			"or let the move cancel it: `%s`", maxWriterAge, textformat.FormatCommand("move limits", string(loop.Lease.Tenant), "--cancel-writers-after", "1s"))
+	}
+	if pauses := loop.schedule.pauses; pauses.limitsNextAttempt() {
+		description += ". A freeze cannot wait for longer than " + loop.schedule.limits.GetMaxLockTimeout().Round(time.Millisecond).String() + ", because " + pauses.describeLimit()
 	}
 	return newWaitReason("a long write transaction of the tenant to end: %s", description)
 }
 
-func (run *run) getHoldDuration() time.Duration {
-	return min(maxHoldDuration, cmp.Or(run.GetSpecification().GetMaxPause().AsDuration(), domain.DefaultMaxPause))
+func (run *run) getDelayDuration() time.Duration {
+	return min(maxDelayDuration, cmp.Or(run.GetSpecification().GetMaxPause().AsDuration(), domain.DefaultMaxPause))
 }
 
-func (loop *roundLoop) holdLongTransactions(ctx context.Context) error {
-	duration := loop.getHoldDuration()
-	cancelsWriters := loop.schedule.recordHold(time.Now(), duration)
-	if loop.edges.HoldRecurringEdges(loop.Logger, duration, heldLockTimeout) {
+func (loop *roundLoop) delayLongTransactions(ctx context.Context) error {
+	duration := loop.getDelayDuration()
+	cancelsWriters := loop.schedule.recordDelay(time.Now(), duration)
+	if loop.rounds.edges.LockRecurringEdges(loop.Logger, duration, heldLockTimeout) {
 		loop.state.latest = nil
 	}
 	if loop.schedule.writers.blockedSince.IsZero() {
@@ -212,13 +226,16 @@ func (loop *roundLoop) holdLongTransactions(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("hold long transactions: %w", err)
 	}
+	// The moment without a long writer ends with the hold, so this must not separate it from the attempt.
+	loop.keepDrainChecksWarm(ctx)
+	loop.checksWarmUntil = loop.schedule.writers.interventionEnd.Add(warmChecksLifetime)
 	return nil
 }
 
 func (loop *roundLoop) attemptLongFreeze(ctx context.Context) error {
 	now, lockTimeout := time.Now(), loop.schedule.limits.GetMaxLockTimeout()
 	loop.schedule.recordIntervention(now, now.Add(lockTimeout))
-	loop.edges.HoldRecurringEdges(loop.Logger, loop.getHoldDuration(), heldLockTimeout)
+	loop.rounds.edges.LockRecurringEdges(loop.Logger, loop.getDelayDuration(), heldLockTimeout)
 	return loop.attemptCutover(ctx, lockTimeout)
 }
 
@@ -246,7 +263,7 @@ func (run *run) cancelWriters(ctx context.Context, age time.Duration) error {
 			for _, description := range descriptions {
 				run.Logger.Warn("cancelled a long writer", "transaction", description)
 			}
-			delay := cancellationPollInterval
+			delay := writerPollInterval
 			if hasSkipped {
 				delay = age / 2 // A skipped writer can be old only because it has waited, so it gets time to finish.
 			}

@@ -18,7 +18,7 @@ func listInterventions(t *testing.T, duration time.Duration, limits cutover.Limi
 		require.Equal(t, initialLockTimeout, schedule.getLockTimeout(now))
 		if next := schedule.chooseIntervention(now); next != interventionNone {
 			require.GreaterOrEqual(t, now.Sub(previousEnd), time.Second, "a held request could meet the next intervention")
-			interventions, previousEnd = append(interventions, next), now.Add(maxHoldDuration)
+			interventions, previousEnd = append(interventions, next), now.Add(maxDelayDuration)
 			schedule.recordIntervention(now, previousEnd)
 		}
 	}
@@ -27,10 +27,10 @@ func listInterventions(t *testing.T, duration time.Duration, limits cutover.Limi
 
 func TestInterventionsDependOnTheWritersDuration(t *testing.T) {
 	t.Parallel()
-	onlyHolds := []intervention{interventionHold, interventionHold, interventionHold, interventionHold}
-	require.Equal(t, []intervention{interventionHold, interventionHold, interventionLongFreeze, interventionHold}, listInterventions(t, 2*time.Second, cutover.Limits{}))
-	require.Equal(t, onlyHolds, listInterventions(t, 2*time.Second, cutover.Limits{MaxPause: time.Second}))
-	require.Equal(t, onlyHolds, listInterventions(t, 4*time.Second, cutover.Limits{}))
+	onlyDelays := []intervention{interventionDelayWriters, interventionDelayWriters, interventionDelayWriters, interventionDelayWriters}
+	require.Equal(t, []intervention{interventionDelayWriters, interventionDelayWriters, interventionLongFreeze, interventionDelayWriters}, listInterventions(t, 2*time.Second, cutover.Limits{}))
+	require.Equal(t, onlyDelays, listInterventions(t, 2*time.Second, cutover.Limits{MaxPause: time.Second}))
+	require.Equal(t, onlyDelays, listInterventions(t, 4*time.Second, cutover.Limits{}))
 	require.Empty(t, listInterventions(t, 6*time.Second, cutover.Limits{}))
 }
 
@@ -45,8 +45,8 @@ func TestCancellationFollowsTheOperatorsLimitAndAHold(t *testing.T) {
 			switch schedule.chooseIntervention(now) {
 			case interventionCancellation:
 				return now.Sub(start)
-			case interventionHold:
-				schedule.recordHold(now, holdDuration)
+			case interventionDelayWriters:
+				schedule.recordDelay(now, holdDuration)
 			default:
 			}
 		}

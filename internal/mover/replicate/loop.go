@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/data/verify"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
 	"github.com/cellshift/cellshift/internal/mover/edges"
-	"github.com/cellshift/cellshift/internal/mover/verify"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 const orphanSearchDelay = 2 * time.Second
@@ -17,15 +20,15 @@ const orphanSearchDelay = 2 * time.Second
 // roundLoop executes the steps that chooseStep selects. Only one goroutine has access to it.
 type roundLoop struct {
 	*run
-	state      roundState
-	changeRate changeRate
-	edges      *edges.Tracker
+	state  roundState
+	rounds *roundApplier
 	// areIndexesDeferred is true while the target has the placeholders that it had when the run started.
 	areIndexesDeferred      bool
 	isReverseImportExpected bool
 	// slot is the job's request to the target's CutoverSlots, or nil.
-	slot                     *cutover.SlotRequest
-	checksWarmedAt, pingedAt time.Time
+	slot                      *cutover.SlotRequest
+	checksWarmUntil, pingedAt time.Time
+	yieldLimiter              *rate.Limiter
 }
 
 // prepareRoundLoop does the work between the loading of the chunks and their copy.
@@ -34,11 +37,14 @@ func (run *run) prepareRoundLoop(ctx context.Context) (*roundLoop, error) {
 	if err != nil {
 		return nil, err
 	}
-	loop := &roundLoop{run: run, edges: edgeTracker, state: roundState{
+	loop := &roundLoop{run: run, rounds: &roundApplier{run: run, edges: edgeTracker}, yieldLimiter: newYieldLimiter(), state: roundState{
 		needsOrphanSearch: run.specification.GetVerificationRequest() > 0 || run.tracker.HasVoidedVerification,
 	}}
+	if loop.rounds.regulator, err = newRegulator(ctx, run); err != nil {
+		return nil, err
+	}
 	if run.copyAudit != nil {
-		loop.changeRate.previousRoundAt = run.startedAt // The first round decides how the audit is paced.
+		loop.rounds.changeRate.previousRoundAt = run.startedAt // The first round decides how the audit is paced.
 	}
 	if err := loop.prepareIndexes(ctx); err != nil {
 		return nil, err
@@ -47,13 +53,15 @@ func (run *run) prepareRoundLoop(ctx context.Context) (*roundLoop, error) {
 	if err := run.setPhase(ctx, min(run.tracker.GetPhase(), max(run.phase, cellshiftv1.Phase_PHASE_VERIFYING))); err != nil {
 		return nil, err
 	}
-	return loop, run.applier.RefreshAllSharedRows(ctx)
+	return loop, run.sharedRows.refreshSharedRows(ctx)
 }
 
 // runSteps returns errMoved after a committed cutover.
 func (loop *roundLoop) runSteps(ctx context.Context) error {
 	for {
 		loop.schedule.cancelWritersAfter = loop.Delays.GetCancellationDelay()
+		loop.schedule.setPauseBudget(newPauseBudget(loop.Lease.Tenant, loop.GetSpecification()))
+		loop.schedule.hasBackPressure = loop.rounds.regulator.IsDelaying()
 		if err := loop.executeStep(ctx, chooseStep(loop.state, loop.getJobState(), time.Now())); err != nil {
 			return err
 		}
@@ -72,9 +80,6 @@ func (loop *roundLoop) executeStep(ctx context.Context, next step) error {
 		}
 		return loop.advanceRound(ctx)
 	case actionWait:
-		if next.reason != nil && next.reason == loop.state.latest.reinsertionWait {
-			loop.edges.RecordReinsertionDelay(time.Now())
-		}
 		if err := loop.limitWait(ctx, next.reason); err != nil {
 			return err
 		}
@@ -94,21 +99,26 @@ func (loop *roundLoop) executeStep(ctx context.Context, next step) error {
 		return loop.setPhase(ctx, cellshiftv1.Phase_PHASE_READY)
 	case actionWaitForPermission:
 		loop.Delays.ResetTotals()
+		loop.Status.SetGate("")
 		loop.schedule, loop.state.isTargetPrepared, loop.state.closedGate = cutoverSchedule{}, false, deferredCheck{}
 		if !loop.specification.GetIsReverse() { // The gate then has nothing to do when the cutover is requested.
-			if _, err := loop.vacuumTarget(ctx); err != nil {
+			if _, err := loop.maintainer.vacuumTarget(ctx); err != nil {
 				return err
 			}
 		}
 		return loop.waitForNextRound(ctx, nil)
 	case actionCheckWriters:
 		return loop.checkWriters(ctx)
+	case actionPollWriters:
+		loop.reportWait(next.reason)
+		loop.state.latest.areWritersChecked, loop.state.latest.longWriter = false, nil
+		return pg.Sleep(ctx, writerPollInterval)
 	case actionPrepareTarget:
 		return loop.prepareTarget(ctx)
 	case actionAttemptCutover:
 		return loop.attemptCutover(ctx, loop.schedule.getLockTimeout(time.Now()))
-	case actionHoldLongTransactions:
-		return loop.holdLongTransactions(ctx)
+	case actionDelayLongTransactions:
+		return loop.delayLongTransactions(ctx)
 	case actionAttemptLongFreeze:
 		return loop.attemptLongFreeze(ctx)
 	case actionAttemptCancellation:
@@ -125,24 +135,29 @@ func (loop *roundLoop) reportWait(reason *waitReason) {
 
 // advanceRound runs a round, serves the verifier with its snapshots, and records its outcome.
 func (loop *roundLoop) advanceRound(ctx context.Context) error {
-	if err := loop.ensureExemption(ctx); err != nil {
+	if err := loop.cellChecks.ensureExemption(ctx); err != nil {
 		return err
 	}
 	start := time.Now()
-	latest, err := loop.runRound(ctx, nil)
+	latest, err := loop.rounds.runRound(ctx, nil)
 	if err != nil {
 		return err
 	}
-	changesPerSecond := loop.changeRate.recordRound(len(latest.batch.Changes), time.Now())
+	loop.state.isTargetPrepared = loop.state.isTargetPrepared && !latest.hasViolation
+	changesPerSecond := loop.rounds.changeRate.recordRound(len(latest.batch.Changes), time.Now())
 	loop.isTenantBusy.Store(changesPerSecond >= busyChangesPerSecond)
 	if err := loop.offerSnapshots(ctx, latest); err != nil {
 		return err
 	}
 	loop.state.latest = &roundOutcome{
-		startedAt: start, hasConverged: loop.schedule.recordRound(start, latest.duration),
+		startedAt: start, hasConverged: loop.schedule.recordRound(start, latest.duration), overlapsSpooling: latest.batch.OverlapsSpooling(),
 		chunkPhase: loop.tracker.GetPhase(), isComplete: latest.isComplete && latest.batch.IsComplete(), changesPerSecond: changesPerSecond,
-		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: latest.getSubtreeWait(), reinsertionWait: latest.reinsertionWait,
-		needsEdgeHold: loop.edges.CanHoldHelp(latest.subtrees, maxWriterAge), subtreeBlocker: latest.subtrees.FindBlocker(),
+		duration: latest.duration, missingReference: latest.missingReference, subtreeWait: latest.getSubtreeWait(),
+		needsReparentingLock: loop.rounds.edges.CanLockHelp(latest.subtrees, maxWriterAge), subtreeBlocker: latest.subtrees.FindBlocker(),
+	}
+	outcome := loop.state.latest
+	if description := loop.rounds.regulator.EndRound(latest.duration, outcome.isComplete, loop.schedule.isOnlyBacklogLeft(outcome.chunkPhase, outcome.isComplete)); description != "" {
+		outcome.backlogWait = &waitReason{description: description}
 	}
 	// The verifier sets the flag before the tracker learns of the repair, so it is read after the phase.
 	loop.state.needsOrphanSearch = loop.hasRepaired.Swap(false) || loop.state.needsOrphanSearch

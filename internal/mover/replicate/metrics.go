@@ -6,16 +6,13 @@ import (
 )
 
 var (
-	copiedBytesCounter = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "cellshift_mover_copied_bytes_total", Help: "Bytes of chunks written to targets.",
-	})
 	appliedKeysCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "cellshift_mover_applied_keys_total", Help: "Changed keys applied to targets, after coalescing.",
 	})
 	mismatchesCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "cellshift_mover_mismatches_total", Help: "Keys that verification found different on the target.",
 	})
-	ledgerViolationsCounter = promauto.NewCounter(prometheus.CounterOpts{
+	checkpointViolationsCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "cellshift_mover_ledger_violations_total", Help: "Verifications voided because the round ledgers of the two cells did not agree.",
 	})
 	roundSeconds = promauto.NewHistogram(prometheus.HistogramOpts{

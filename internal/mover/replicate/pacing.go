@@ -4,7 +4,7 @@ import (
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 )
 
 // A round costs both cells a statement for each changed table, and a hot row is read once per round. So rounds are
@@ -21,6 +21,8 @@ const (
 	minIdleDuration      = 10 * time.Second
 	// A round of more than maxBackgroundKeyCount keys would take longer than maxBackgroundInterval with transfer.PriorityBackground.
 	maxBackgroundKeyCount = 20_000
+	// maxBackgroundWork is the same limit for the keys of slow tables, as their time on one of that priority's two connections.
+	maxBackgroundWork = 2 * maxBackgroundInterval
 )
 
 // changeRate measures the tenant's changes between rounds.
@@ -43,9 +45,9 @@ func (rate *changeRate) recordRound(changeCount int, now time.Time) float64 {
 
 // choosePriority applies to a round that is not final. A busy tenant's round after an interval has so many keys that, on all connections, it would
 // saturate the owner for a tenth of a second. A round that follows its predecessor at once is catching up, or precedes an attempt.
-func choosePriority(sincePreviousRound time.Duration, keyCount int) transfer.Priority {
+func choosePriority(sincePreviousRound time.Duration, keyCount int, sequentialDuration time.Duration) transfer.Priority {
 	isBusy := float64(keyCount) >= busyChangesPerSecond*sincePreviousRound.Seconds()
-	if isBusy && sincePreviousRound > 2*maxRoundInterval && keyCount <= maxBackgroundKeyCount {
+	if isBusy && sincePreviousRound > 2*maxRoundInterval && keyCount <= maxBackgroundKeyCount && sequentialDuration <= maxBackgroundWork {
 		return transfer.PriorityBackground
 	}
 	return transfer.PriorityNormal
@@ -55,8 +57,8 @@ func choosePriority(sincePreviousRound time.Duration, keyCount int) transfer.Pri
 func getRoundInterval(latest *roundOutcome, isAttemptDue bool, jobCount int) time.Duration {
 	switch {
 	case !isAttemptDue || latest.chunkPhase != cellshiftv1.Phase_PHASE_READY:
-		share := min(1, latest.changesPerSecond/busyChangesPerSecond)
-		return max(maxRoundInterval, time.Duration(share*float64(maxBackgroundInterval)))
+		fraction := min(1, latest.changesPerSecond/busyChangesPerSecond)
+		return max(maxRoundInterval, time.Duration(fraction*float64(maxBackgroundInterval)))
 	case latest.changesPerSecond == 0:
 		return maxRoundInterval
 	}

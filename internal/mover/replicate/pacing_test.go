@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 )
 
 func TestTenantIsIdleAfterAnIntervalWithoutChanges(t *testing.T) {
@@ -80,9 +80,10 @@ func TestRoundsAreFrequentOnlyWhileACutoverIsDue(t *testing.T) {
 
 func TestOnlyABusyTenantsRoundAfterAnIntervalIsInTheBackground(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, transfer.PriorityBackground, choosePriority(1500*time.Millisecond, 3000))
-	require.Equal(t, transfer.PriorityNormal, choosePriority(1500*time.Millisecond, 100), "the tenant is not busy")
-	require.Equal(t, transfer.PriorityNormal, choosePriority(maxRoundInterval, 3000), "the round catches up, or precedes an attempt")
-	require.Equal(t, transfer.PriorityNormal, choosePriority(1500*time.Millisecond, 100_000), "the round follows a bulk write")
-	require.Equal(t, transfer.PriorityNormal, choosePriority(time.Since(time.Time{}), 3000), "the round is the first of its run")
+	require.Equal(t, transfer.PriorityBackground, choosePriority(1500*time.Millisecond, 3000, 0))
+	require.Equal(t, transfer.PriorityNormal, choosePriority(1500*time.Millisecond, 100, 0), "the tenant is not busy")
+	require.Equal(t, transfer.PriorityNormal, choosePriority(maxRoundInterval, 3000, 0), "the round catches up, or precedes an attempt")
+	require.Equal(t, transfer.PriorityNormal, choosePriority(1500*time.Millisecond, 100_000, 0), "the round follows a bulk write")
+	require.Equal(t, transfer.PriorityNormal, choosePriority(1500*time.Millisecond, 9000, 9*time.Second), "the keys are of a slow table")
+	require.Equal(t, transfer.PriorityNormal, choosePriority(time.Since(time.Time{}), 3000, 0), "the round is the first of its run")
 }

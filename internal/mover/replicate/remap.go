@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/remap"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/feature/remap"
 )
 
 // getRemapJob gives preflight and the copy the same key mapping.

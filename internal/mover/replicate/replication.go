@@ -14,10 +14,13 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/api/cellshift/v1/cellshiftv1connect"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/chunk"
+	"github.com/cellshift/cellshift/internal/data/spill"
+	"github.com/cellshift/cellshift/internal/mover/copier"
 	"github.com/cellshift/cellshift/internal/mover/delay"
 	"github.com/cellshift/cellshift/internal/mover/progress"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 // Job is what a replication needs from its lease and its mover.
@@ -28,8 +31,9 @@ type Job struct {
 	Logger    *slog.Logger
 	Status    *progress.Status
 	Delays    *delay.Limiter
-	// ChunkBytes, DefersIndexes and CopiesFromStandbys are as in the mover's configuration.
+	// ChunkBytes, Spills, DefersIndexes and CopiesFromStandbys are as in the mover's configuration.
 	ChunkBytes                        int64
+	Spills                            spill.Stores
 	DefersIndexes, CopiesFromStandbys bool
 
 	// GetSpecification returns the latest description of the job, and Updated is signalled when that changes.
@@ -51,10 +55,14 @@ type Replication struct {
 	isPhaseUnknown bool
 	estimatedRows  map[string]int64
 	schedule       cutoverSchedule
+	// isReferenceSampleOmitted is true if the check of the chunks stands for that of preflight.
+	isReferenceSampleOmitted bool
 	// cacheWarmingEnd is when the routers stop, or have stopped, repeating reads on the target.
 	cacheWarmingEnd time.Time
-	// pacingTimeout is changed by the copy's streams.
-	pacingTimeout pacingTimeout
+	// copyPacing is changed by the copy's streams.
+	copyPacing copier.Pacing
+	// evictedSignatures has the signature of each table at the last evictLostRows.
+	evictedSignatures map[string]chunk.Signature
 }
 
 // New returns a replication that resumes in the phase of the job's specification.

@@ -7,19 +7,19 @@ import (
 )
 
 // restorePreservedRows precedes the comparisons of an audit that `move restore` has started.
-func (run *run) restorePreservedRows(ctx context.Context) error {
-	request := run.specification.GetCopyAudit().GetRestoration()
+func (auditor *auditor) restorePreservedRows(ctx context.Context) error {
+	request := auditor.specification.GetCopyAudit().GetRestoration()
 	if request == nil {
 		return nil
 	}
-	restoration := copyaudit.Restoration{Audit: run.copyAudit, Confirmed: request.GetConfirmed(), RootTable: run.target.Catalog.Schema.Root, WaitForRound: run.waitForLaterRound}
+	restoration := copyaudit.Restoration{Audit: auditor.copyAudit, Confirmed: request.GetConfirmed(), RootTable: auditor.target.Catalog.Schema.Root, WaitForRound: auditor.waitForLaterRound}
 	return restoration.RestoreRows(ctx)
 }
 
 // waitForLaterRound skips the round in progress, which can have begun before the call.
-func (run *run) waitForLaterRound(ctx context.Context) (hasPendingChanges bool, err error) {
+func (auditor *auditor) waitForLaterRound(ctx context.Context) (hasPendingChanges bool, err error) {
 	for range 2 {
-		pair, err := run.requestSnapshots(ctx)
+		pair, err := auditor.requestSnapshots(ctx)
 		if err != nil {
 			return false, err
 		}

@@ -10,17 +10,26 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/checkpoint"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/chunk"
+	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/mover/backpressure"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
 	"github.com/cellshift/cellshift/internal/mover/edges"
-	"github.com/cellshift/cellshift/internal/mover/ledger"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/util/errgroup"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
+
+// roundApplier runs the rounds that the round loop requests.
+type roundApplier struct {
+	*run
+	changeRate changeRate
+	edges      *edges.Tracker
+	regulator  *backpressure.Regulator
+}
 
 // round is the result of applying one batch.
 type round struct {
@@ -36,12 +45,12 @@ type round struct {
 	isComplete bool
 	// missingReference is set if the target lacks a referenced row.
 	missingReference *waitReason
-	// reinsertionWait is set if a cutover is allowed, and would leave the children of a recently deleted parent on the source.
-	reinsertionWait *waitReason
+	// hasViolation is true if a reference or an index entry fails its gate.
+	hasViolation bool
 	// hasNewAssignments is true if the round has logged shared rows, which only a later round copies.
 	hasNewAssignments bool
-	// createdKeys has the new immutable rows of the tenant.
-	createdKeys keysByTable
+	// immutableKeys has the new rows of the tables with CopiesAllRows.
+	immutableKeys keysByTable
 	// replacement writes the round's rows. Only a final round returns before it has ended, and then has its committingTransfers.
 	replacement         *transfer.Replacement
 	committingTransfers []fence.TransferID
@@ -74,57 +83,58 @@ func (round *round) getSubtreeWait() *waitReason {
 
 // runRound brings every copied chunk to one source snapshot. The caller must call finish, or else close
 // the snapshot of the result's batch. freeze is nil unless the round is a final one.
-func (loop *roundLoop) runRound(ctx context.Context, freeze *cutover.Freeze) (_ *round, err error) {
+func (rounds *roundApplier) runRound(ctx context.Context, freeze *cutover.Freeze) (_ *round, err error) {
 	start, isFinal := time.Now(), freeze != nil
-	result := &round{createdKeys: keysByTable{}, clock: loop.tracker.GetClock(), standbyPosition: loop.standbys.GetReadPosition()}
-	copiedTables := loop.tracker.ListCopiedTables(result.clock)
+	result := &round{immutableKeys: keysByTable{}, clock: rounds.tracker.GetClock(), standbyPosition: rounds.standbys.GetReadPosition()}
+	copiedTables := rounds.tracker.ListCopiedTables(result.clock)
 	if !isFinal {
-		if err := loop.edges.BeginRound(ctx, copiedTables); err != nil {
+		if err := rounds.edges.BeginRound(ctx, copiedTables); err != nil {
 			return nil, err
 		}
 	}
-	result.batch, err = loop.takeBatch(ctx, freeze)
+	result.batch, err = rounds.takeBatch(ctx, freeze)
 	if err != nil {
 		return nil, err
 	}
 	result.priority = transfer.PriorityUrgent
 	if !isFinal {
-		result.priority = choosePriority(start.Sub(loop.changeRate.previousRoundAt), len(result.batch.Changes))
+		result.priority = choosePriority(start.Sub(rounds.changeRate.previousRoundAt), len(result.batch.Changes), rounds.applier.Catalog.EstimateDuration(result.batch.Changes))
+		rounds.regulator.BeginRound(describeRound(result.batch.Changes, rounds.schedule), rounds.schedule.isOnlyBacklogLeft(rounds.tracker.GetPhase(), result.batch.IsComplete()))
 	}
 	if len(result.batch.Changes) > 0 {
-		loop.standbys.RequireMarker(result.batch.GetMarker())
+		rounds.standbys.RequireMarker(result.batch.GetMarker())
 	}
-	hasListedEdges, err := true, loop.applyBatch(ctx, result, isFinal)
+	hasListedEdges, err := true, rounds.applyBatch(ctx, result, isFinal)
 	if err == nil && !isFinal {
-		hasListedEdges, err = loop.edges.ListRemovedEdges(ctx, copiedTables, result.batch.IsComplete())
+		hasListedEdges, err = rounds.edges.ListRemovedEdges(ctx, copiedTables, result.batch.IsComplete())
 	}
 	if err != nil {
 		_ = result.finish() // The round has failed anyway.
-		if transfer.IsBlockedByOtherMove(err) && !isFinal && len(copiedTables) == len(loop.applier.Catalog.Owned) {
-			err = cmp.Or(loop.applier.DeleteChildlessParentKeys(ctx), err)
+		if transfer.IsBlockedByOtherMove(err) && !isFinal && len(copiedTables) == len(rounds.applier.Catalog.Owned) {
+			err = cmp.Or(rounds.applier.DeleteChildlessParentKeys(ctx), err)
 		}
 		return nil, fmt.Errorf("apply changes: %w", err)
 	}
-	if violation := cmp.Or(loop.closure.roundViolation, loop.indexGate.scan.getViolation()); violation != nil {
-		loop.state.isTargetPrepared = false // The gates run again.
+	if violation := cmp.Or(rounds.references.roundViolation, rounds.indexGate.scan.getViolation()); violation != nil {
+		result.hasViolation = true
 		if isFinal {
 			result.missingReference = violation
 		}
 	}
 	result.isComplete = hasListedEdges && result.batch.IsComplete()
 	if result.isComplete {
-		loop.Status.SetSyncedAt(start)
+		rounds.Status.SetSyncedAt(start)
 	}
 	result.duration = time.Since(start)
 	roundSeconds.Observe(result.duration.Seconds())
 	return result, nil
 }
 
-func (run *run) takeBatch(ctx context.Context, freeze *cutover.Freeze) (*changelog.Batch, error) {
+func (rounds *roundApplier) takeBatch(ctx context.Context, freeze *cutover.Freeze) (*changelog.Batch, error) {
 	if freeze == nil {
-		return run.backlog.TakeBatch(ctx, run.source.Snapshots)
+		return rounds.backlog.TakeBatch(ctx, rounds.source.Snapshots)
 	}
-	batch, err := run.backlog.TakeFinalBatch(ctx, run.source.Snapshots, freeze.Signal)
+	batch, err := rounds.backlog.TakeFinalBatch(ctx, rounds.source.Snapshots, freeze.Signal)
 	if err != nil {
 		return nil, err
 	}
@@ -135,36 +145,27 @@ func (run *run) takeBatch(ctx context.Context, freeze *cutover.Freeze) (*changel
 	return batch, nil
 }
 
-func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bool) (err error) {
-	run, batch, deferred := loop.run, result.batch, changelog.Set{}
+func (rounds *roundApplier) applyBatch(ctx context.Context, result *round, isFinal bool) (err error) {
+	batch, deferred := result.batch, changelog.Set{}
 	if len(batch.Changes) > 0 && !isFinal && failpoint.IsEnabled("sabotage/drop-round") {
 		return batch.PrepareSettlement(nil).Commit(ctx)
 	}
-	if err := run.applier.RemoveInvalidChanges(ctx, batch.Changes); err != nil {
+	if err := rounds.applier.RemoveInvalidChanges(ctx, batch.Changes); err != nil {
 		return err
 	}
-	result.subtrees, err = loop.edges.PlanRound(ctx, batch, deferred, isFinal)
+	result.subtrees, err = rounds.edges.PlanRound(ctx, batch, deferred, isFinal)
 	if err != nil {
 		return err
-	}
-	if isFinal || run.GetSpecification().GetCutoverAllowed() {
-		tableName, err := loop.edges.FindAwaitingChildren(ctx, batch.Snapshot)
-		if err != nil {
-			return err
-		}
-		if tableName != "" {
-			result.reinsertionWait = newWaitReason("the tenant to insert a deleted parent again, or to delete its rows of %s, which would stay on cell %s", tableName, run.source.Name)
-		}
 	}
 	var descendants changelog.Set
 	var listing errgroup.Group
 	listing.Go(func() (err error) {
-		descendants, err = loop.edges.ListDescendants(ctx, batch.Snapshot, batch.Changes, result.subtrees.Listed)
+		descendants, err = rounds.edges.ListDescendants(ctx, batch.Snapshot, batch.Changes, result.subtrees.Listed)
 		return err
 	})
 	// The children of an inserted parent are usually in the batch, so a final round does not wait for their listing.
 	// A listing of more than one level needs the target's rows as they were before the round.
-	listsConcurrently := isFinal && run.applier.Catalog.NamesOnlyNewLeaves(result.subtrees.Listed)
+	listsConcurrently := isFinal && rounds.applier.Catalog.NamesOnlyNewLeaves(result.subtrees.Listed)
 	changes := []changelog.Set{batch.Changes}
 	if !listsConcurrently {
 		if err := listing.Wait(); err != nil {
@@ -172,24 +173,24 @@ func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bo
 		}
 		changes = append(changes, descendants)
 	}
-	owned, shared := run.applier.Catalog.GroupKeys(changes...)
-	keyCount, copied, err := run.startReplacement(ctx, result, deferred, owned, shared)
+	owned, shared := rounds.applier.Catalog.GroupKeys(changes...)
+	keyCount, copied, err := rounds.startReplacement(ctx, result, deferred, owned, shared)
 	err = cmp.Or(listing.Wait(), err)
 	if err == nil && listsConcurrently && len(descendants) > 0 {
 		err = result.replacement.Wait()
 		if err == nil {
-			owned, _ = run.applier.Catalog.GroupKeys(descendants)
-			_, _, err = run.startReplacement(ctx, result, deferred, owned, nil)
+			owned, _ = rounds.applier.Catalog.GroupKeys(descendants)
+			_, _, err = rounds.startReplacement(ctx, result, deferred, owned, nil)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	if isFinal && len(copied) == 0 && len(result.createdKeys) == 0 && run.applier.AreReferencesSettled() {
+	if isFinal && len(copied) == 0 && len(result.immutableKeys) == 0 && rounds.applier.AreReferencesSettled() {
 		// Nothing is left to do on the target, so the seal and the drain record can be sent with the commits.
 		if transfers := result.replacement.WaitUntilCommitting(); len(transfers) > 0 {
 			result.committingTransfers = transfers
-			return run.settleAssignments(ctx, result, isFinal)
+			return rounds.sharedRows.settleAssignments(ctx, result, isFinal)
 		}
 	}
 	if err := result.replacement.Wait(); err != nil {
@@ -199,23 +200,23 @@ func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bo
 		failpoint.Reach("round/after-apply")
 	}
 	for table, keys := range copied {
-		if err := run.applier.RefreshSharedRows(ctx, table, keys); err != nil {
+		if err := rounds.applier.RefreshSharedRows(ctx, table, keys); err != nil {
 			return err
 		}
 	}
-	for table, keys := range result.createdKeys {
-		if err := run.applier.CopyCreatedRows(ctx, table, keys); err != nil {
+	for table, keys := range result.immutableKeys {
+		if _, err := rounds.applier.CopyImmutableRows(ctx, table, keys); err != nil {
 			return err
 		}
 	}
-	missingReference, err := run.settleReferences(ctx)
+	missingReference, err := rounds.settleReferences(ctx)
 	if err != nil {
 		return err
 	}
 	if missingReference != "" {
 		result.missingReference = newWaitReason("%s", missingReference)
 	}
-	if err := run.settleAssignments(ctx, result, isFinal); err != nil {
+	if err := rounds.sharedRows.settleAssignments(ctx, result, isFinal); err != nil {
 		return err
 	}
 	if isFinal {
@@ -223,20 +224,20 @@ func (loop *roundLoop) applyBatch(ctx context.Context, result *round, isFinal bo
 	}
 	settlement := batch.PrepareSettlement(deferred)
 	if settlement.ReleasesChanges() || keyCount > 0 || len(shared) > 0 {
-		if err := ledger.RecordApplied(ctx, run.target.Control, run.Lease, settlement.Round); err != nil {
+		if err := checkpoint.RecordApplied(ctx, rounds.target.Control, rounds.Lease, settlement.Round); err != nil {
 			return err
 		}
 	}
-	run.Status.ChangesApplied.Add(int64(keyCount))
+	rounds.Status.ChangesApplied.Add(int64(keyCount))
 	appliedKeysCounter.Add(float64(keyCount))
 	return settlement.Commit(ctx)
 }
 
 // removeInFlightKeys leaves in owned the keys that the round can apply. It adds the others to deferred, or else to the spool.
-func (run *run) removeInFlightKeys(ctx context.Context, batch *changelog.Batch, deferred changelog.Set, owned keysByTable) (keyCount int, err error) {
+func (rounds *roundApplier) removeInFlightKeys(ctx context.Context, batch *changelog.Batch, deferred changelog.Set, owned keysByTable) (keyCount int, err error) {
 	var deferredDescendants []changelog.Change
 	for table, keys := range owned {
-		applicable, inFlight, err := run.tracker.ClassifyKeys(ctx, table, keys)
+		applicable, inFlight, err := rounds.tracker.ClassifyKeys(ctx, table, keys)
 		if err != nil {
 			return 0, err
 		}
@@ -253,38 +254,40 @@ func (run *run) removeInFlightKeys(ctx context.Context, batch *changelog.Batch, 
 			delete(owned, table)
 		}
 	}
-	return keyCount, run.backlog.Spool(ctx, deferredDescendants)
+	return keyCount, rounds.backlog.Spool(ctx, deferredDescendants)
 }
 
 // startReplacement sets result.replacement, which applies keyCount of the owned keys. Meanwhile, on other
-// connections, it checks their references, and selects the shared keys whose rows the move has copied, or the tenant has created.
-func (run *run) startReplacement(ctx context.Context, result *round, deferred changelog.Set, owned, shared keysByTable) (keyCount int, copied keysByTable, err error) {
+// connections, it checks their references, and selects the shared keys whose rows the move has copied, or must copy.
+func (rounds *roundApplier) startReplacement(ctx context.Context, result *round, deferred changelog.Set, owned, shared keysByTable) (keyCount int, copied keysByTable, err error) {
 	// The check includes the keys of chunks that are not copied yet, because a checked chunk can reference their rows.
 	snapshot, checked := result.batch.Snapshot.ID, keysByTable{}
 	for table, keys := range owned {
 		checked[table] = slices.Clone(keys) // The replacement sorts the slices in place.
 	}
-	keyCount, err = run.removeInFlightKeys(ctx, result.batch, deferred, owned)
+	keyCount, err = rounds.removeInFlightKeys(ctx, result.batch, deferred, owned)
 	if err != nil {
 		return 0, nil, err
 	}
-	newKeys, err := run.checkPreviousRows(ctx, snapshot, owned)
+	newKeys, err := rounds.boundary.checkPreviousRows(ctx, snapshot, owned)
 	if err != nil {
 		return 0, nil, err
 	}
 	if keyCount > 0 {
 		failpoint.Reach("round/before-apply")
 	}
-	result.replacement = run.applier.StartReplacement(ctx, snapshot, result.batch.GetMarker().GetRecordSQL(run.Lease.Tenant), owned, result.priority)
+	result.replacement = rounds.applier.StartReplacement(ctx, snapshot, result.batch.GetMarker().GetRecordSQL(rounds.Lease.Tenant), owned, result.priority)
 	var group errgroup.Group
-	group.Go(func() error { return run.checkNewKeys(ctx, snapshot, newKeys, result.replacement) })
-	group.Go(func() error { return run.checkChangedIndexEntries(ctx, run.indexGate.scan, checked, shared) })
+	group.Go(func() error { return rounds.boundary.checkNewKeys(ctx, snapshot, newKeys, result.replacement) })
+	group.Go(func() error {
+		return rounds.maintainer.checkChangedIndexEntries(ctx, rounds.indexGate.scan, checked, shared)
+	})
 	copied = keysByTable{}
 	var mutex sync.Mutex
 	for table, changed := range shared {
-		group.Go(func() error { return run.applier.ResumeReferences(ctx, table, changed) })
+		group.Go(func() error { return rounds.applier.ResumeReferences(ctx, table, changed) })
 		group.Go(func() error {
-			keys, err := run.applier.ListCopiedKeys(ctx, table, changed)
+			keys, err := rounds.applier.ListCopiedKeys(ctx, table, changed)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if len(keys) > 0 {
@@ -293,11 +296,11 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 			return err
 		})
 		group.Go(func() error {
-			keys, err := run.applier.ListCreatedKeys(ctx, table, changed)
+			keys, err := rounds.applier.ListImmutableKeys(ctx, table, changed)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if len(keys) > 0 {
-				result.createdKeys[table] = keys
+				result.immutableKeys[table] = keys
 			}
 			return err
 		})
@@ -307,10 +310,10 @@ func (run *run) startReplacement(ctx context.Context, result *round, deferred ch
 		return keyCount, copied, err
 	}
 	maps.Copy(checked, copied)
-	for table, keys := range result.createdKeys {
+	for table, keys := range result.immutableKeys {
 		checked[table] = slices.Concat(checked[table], keys)
 	}
-	return keyCount, copied, cmp.Or(run.checkChangedReferences(ctx, snapshot, checked, result.priority), err)
+	return keyCount, copied, cmp.Or(rounds.boundary.checkChangedReferences(ctx, snapshot, checked, result.priority), err)
 }
 
 type keysByTable = map[*transfer.Table][]changelog.Key

@@ -8,20 +8,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/assignment"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/checkpoint"
+	"github.com/cellshift/cellshift/internal/cell/throttle"
+	"github.com/cellshift/cellshift/internal/data/chunk"
+	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/feature/remap"
 	"github.com/cellshift/cellshift/internal/mover/cells"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/chunk"
 	"github.com/cellshift/cellshift/internal/mover/copyaudit"
-	"github.com/cellshift/cellshift/internal/mover/ledger"
 	"github.com/cellshift/cellshift/internal/mover/standby"
-	"github.com/cellshift/cellshift/internal/mover/throttle"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/remap"
+	"github.com/cellshift/cellshift/internal/util/errgroup"
 )
 
 // errMoved ends a run's goroutines after a committed cutover.
@@ -39,42 +36,37 @@ type Connections struct {
 // so no field is assigned after startReplication. The state that changes is in roundLoop.
 type run struct {
 	*Replication
+	runParts
 	// specification describes the job as of the run's start.
 	specification  *cellshiftv1.Replication
 	source, target *cells.Endpoint
+	catalogs       *catalogWatch
 	reader         *changelog.Reader
 	backlog        *changelog.Backlog
 	applier        *transfer.Applier
 	tracker        *chunk.Tracker
 	standbys       *standby.Source
 	throttle       *throttle.Throttle
-	closure        *closureGate
+	references     *referenceGate
 	indexGate      indexGate
 	startedAt      time.Time
 	// copyAudit is nil unless the target is an old copy under audit.
 	copyAudit *copyaudit.Audit
-	// signatures has the signature under which each owned table is verified.
-	signatures map[string]chunk.Signature
-	isRemapped bool
-	mapping    *remap.Mapping
+	// signatures has the signature under which each owned table is verified, and keySignatures the part on which other tables depend.
+	signatures, keySignatures map[string]chunk.Signature
+	isRemapped                bool
+	mapping                   *remap.Mapping
 	// hasRetainedRows is true if the target has rows from a time when it owned the tenant.
 	hasRetainedRows bool
-	exemption       exemptionState
 
 	// streamPriority is held while comparisons wait for streams under an open pair of snapshots. No copy starts meanwhile.
 	streamPriority sync.Mutex
 	// hasRepaired tells the round loop that the verifier has found a difference.
-	hasRepaired      atomic.Bool
-	isTargetVacuumed atomic.Bool
+	hasRepaired atomic.Bool
 	// isTenantBusy is true if the latest round has found busyChangesPerSecond.
 	isTenantBusy atomic.Bool
 	// definitions is written by gates on the round loop, and read by the attempt that follows them.
 	definitions definitionState
-	// sourceStandbys has the sessions of the last gate, through which the attempt confirms its seal.
-	sourceStandbys pg.StandbySessions
-	refreshHold    refreshHold
-	// assignmentWait belongs to the round loop.
-	assignmentWait assignment.Wait
 	// pairRequests asks the round loop for the snapshots of its next complete round.
 	pairRequests chan chan *snapshotPair
 	// wake starts the next round at once.
@@ -92,14 +84,15 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		Replication: replication, specification: specification, source: connections.Source, target: connections.Target,
 		reader: connections.Reader, backlog: backlog, throttle: connections.Throttle,
 		pairRequests: make(chan chan *snapshotPair, 1), wake: make(chan struct{}, 1), startedAt: time.Now(),
-		refreshHold: refreshHold{requests: make(chan []string, 1)}, indexGate: indexGate{requests: make(chan *indexScan, 1)},
+		indexGate: indexGate{requests: make(chan *indexScan, 1)},
 	}
-	defer func() { run.sourceStandbys.Close() }()
-
+	run.runParts = newRunParts(run)
+	run.catalogs = newCatalogWatch(unusedTableSearch{
+		source: run.source, target: run.target, tenant: run.Lease.Tenant, logger: run.Logger, isAudit: specification.GetCopyAudit() != nil,
+	})
 	jobContext := ctx
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return run.source.WatchCatalog(ctx) })
-	group.Go(func() error { return run.target.WatchCatalog(ctx) })
+	group.Go(func() error { return run.catalogs.watchCells(ctx) })
 	group.Go(func() error {
 		if err := run.startReplication(ctx); err != nil {
 			return err
@@ -108,44 +101,50 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		if err != nil {
 			return err
 		}
-		isSpaceMeasured, err := run.checkSpaceForCopy(ctx)
+		isSpaceMeasured, err := run.maintainer.checkSpaceForCopy(ctx)
 		if err != nil {
 			return err
 		}
-		reserve, err := run.createReserve(ctx)
+		reserve, err := run.maintainer.createReserve(ctx)
 		if err != nil {
 			return err
 		}
 		if reserve != nil {
-			group.Go(func() error { return run.holdReserve(ctx, reserve, isSpaceMeasured) })
+			group.Go(func() error { return run.maintainer.keepReserve(ctx, reserve, isSpaceMeasured) })
 		}
 		group.Go(func() error {
-			run.prepareSequencesEarly(ctx)
+			run.maintainer.prepareSequencesEarly(ctx)
 			return nil
 		})
 		group.Go(func() error {
-			run.serveRefreshHolds(ctx)
+			run.maintainer.serveRefreshLocks(ctx)
 			return nil
 		})
 		group.Go(func() error { return run.copyChunks(ctx) })
-		group.Go(func() error { return run.verifyChunks(ctx) })
-		group.Go(func() error { return run.vacuumDuringCopy(ctx) })
-		group.Go(func() error { return run.auditCopy(ctx) })
-		group.Go(func() error { return loop.edges.ServeHolds(ctx) })
-		group.Go(func() error { return run.checkChunks(ctx) })
-		group.Go(func() error { return run.serveIndexScans(ctx) })
-		group.Go(func() error { return run.pruneBoundaryWrites(ctx) })
+		group.Go(func() error { return verifier{run}.verifyChunks(ctx) })
+		group.Go(func() error { return verifier{run}.sweepTables(ctx) })
+		group.Go(func() error { return run.maintainer.vacuumDuringCopy(ctx) })
+		group.Go(func() error { return run.freezeDuringCopy(ctx) })
+		group.Go(func() error { return run.auditor.auditCopy(ctx) })
+		group.Go(func() error { return loop.rounds.edges.ServeLocks(ctx) })
+		group.Go(func() error { return loop.rounds.regulator.Serve(ctx) })
+		group.Go(func() error { return run.boundary.checkChunks(ctx) })
+		group.Go(func() error { return run.maintainer.serveIndexScans(ctx) })
+		group.Go(func() error { return run.boundary.searchSourceOrphans(ctx) })
+		group.Go(func() error { return run.boundary.pruneBoundaryWrites(ctx) })
 		return loop.runSteps(ctx)
 	})
 	err = group.Wait()
 	switch {
 	case errors.Is(err, errMoved):
 		return nil
-	case errors.Is(err, ledger.ErrViolated):
+	case errors.Is(err, checkpoint.ErrViolated):
 		run.reportViolation(err)
-		run.voidLedger(ctx)
+		run.invalidateCheckpoint(ctx)
+	case transfer.IsBlockedByOtherMove(err):
+		return cmp.Or(run.evictLostRows(jobContext), err)
 	case transfer.IsCollision(err):
-		return cmp.Or(run.finishAuditWithoutRounds(jobContext), err)
+		return cmp.Or(run.auditor.finishAuditWithoutRounds(jobContext), err)
 	}
 	return err
 }

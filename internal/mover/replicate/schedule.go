@@ -2,10 +2,12 @@ package replicate
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/backoff"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
+	"github.com/cellshift/cellshift/internal/util/backoff"
 )
 
 const (
@@ -21,6 +23,10 @@ const (
 	maxFreezeDelay = 20 * time.Millisecond
 	// heldLockTimeout applies during a repeated hold. Routers do not hold shorter transactions, so the freeze must wait for those.
 	heldLockTimeout = 100 * time.Millisecond
+	// slowDrainDelay is how long a move waits for a round that allows the usual drain. Then the drain may use max-pause.
+	slowDrainDelay = 5 * time.Second
+	// Each round lowers peakRoundDuration by one part in peakDecayDivisor.
+	peakDecayDivisor = 8
 	// After each aborted attempt the delay doubles, so the tenant is not frozen again and again.
 	initialAttemptDelay = 250 * time.Millisecond
 	maxAttemptDelay     = time.Minute
@@ -28,20 +34,30 @@ const (
 
 // cutoverSchedule decides when the next attempt may start.
 type cutoverSchedule struct {
-	// limits are measured whenever the target is prepared.
+	// The round trip of limits is measured whenever the target is prepared.
 	limits cutover.Limits
+	pauses pauseBudget
 	// waitingSince is when the move began to wait for a short round.
 	waitingSince time.Time
 	// previousRoundEnd and previousRoundDuration describe the latest round.
 	previousRoundEnd      time.Time
 	previousRoundDuration time.Duration
-	writers               writerHistory
-	shortWriters          writerDurations
-	failureCount          int
-	notBefore             time.Time
-	lastFailure           error
+	// peakRoundDuration is the greatest duration of the recent rounds. Over a slow link it depends on the kinds of change in a round.
+	peakRoundDuration time.Duration
+	writers           writerHistory
+	shortWriters      writerDurations
+	failureCount      int
+	notBefore         time.Time
+	lastFailure       error
+	// exceededDrainTimeout is the timeout of the last drain that has exceeded it, or zero.
+	exceededDrainTimeout time.Duration
 	// cancelWritersAfter is the operator's limit on the delay by long writers, or zero.
 	cancelWritersAfter time.Duration
+	hasBackPressure    bool
+}
+
+func (schedule *cutoverSchedule) setPauseBudget(budget pauseBudget) {
+	schedule.pauses, schedule.limits.MaxPause = budget, budget.getMaxPause()
 }
 
 // getDrainBudget doubles every half second of waiting.
@@ -58,11 +74,21 @@ func (schedule *cutoverSchedule) recordRound(start time.Time, duration time.Dura
 	previous := schedule.previousRoundDuration
 	hasConverged = start.Sub(schedule.previousRoundEnd) < previous/2 && (duration-previous).Abs() <= previous/4
 	schedule.previousRoundEnd, schedule.previousRoundDuration = start.Add(duration), duration
+	schedule.peakRoundDuration = max(duration, schedule.peakRoundDuration-schedule.peakRoundDuration/peakDecayDivisor)
+	// A round without changes commits nothing on the target, so only a drain shows that its disk is slow.
+	expectedDrain := schedule.exceededDrainTimeout
+	if !schedule.waitingSince.IsZero() && start.Sub(schedule.waitingSince) >= slowDrainDelay {
+		expectedDrain = max(expectedDrain, schedule.peakRoundDuration)
+	}
+	schedule.limits.MinDrainTimeout = cutover.SlowDrainFactor * expectedDrain
 	return hasConverged
 }
 
 // getLockTimeout returns how long a freeze waits for the writers in flight.
 func (schedule cutoverSchedule) getLockTimeout(now time.Time) time.Duration {
+	if schedule.discountsWriteDelay() { // The writers' ages then say little about the rest of their work.
+		return schedule.relaxWriterLimit(maxLockTimeout, now)
+	}
 	return schedule.relaxWriterLimit(lockTimeoutFactor*schedule.shortWriters.getMedian(), now)
 }
 
@@ -103,5 +129,8 @@ func (schedule *cutoverSchedule) recordWriters(oldestAge time.Duration, isTarget
 func (schedule *cutoverSchedule) recordFailure(cause error, now time.Time) {
 	schedule.notBefore = now.Add(backoff.GetDelay(initialAttemptDelay, maxAttemptDelay, schedule.failureCount))
 	schedule.failureCount++
+	if errors.Is(cause, context.DeadlineExceeded) {
+		schedule.exceededDrainTimeout = schedule.limits.GetDrainTimeout()
+	}
 	schedule.waitingSince, schedule.lastFailure = time.Time{}, cause
 }

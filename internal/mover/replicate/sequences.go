@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/idrange"
+	"github.com/cellshift/cellshift/internal/feature/idrange"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -20,44 +20,44 @@ const (
 )
 
 // prepareSequences makes the tenant's IDs keep increasing on the target.
-func (run *run) prepareSequences(ctx context.Context) error {
-	state := run.target.GetSequenceState(run.source.DSN)
+func (maintainer *targetMaintainer) prepareSequences(ctx context.Context) error {
+	state := maintainer.target.GetSequenceState(maintainer.source.DSN)
 	if err := state.Lock.Acquire(ctx, 1); err != nil {
 		return context.Cause(ctx)
 	}
 	defer state.Lock.Release(1)
 	// A preparation that began before the run may have seen another schema or primary.
-	if state.StartedAt.After(run.startedAt) && time.Since(state.PreparedAt) < sequenceLifetime && run.checkSequences(ctx) == nil {
+	if state.StartedAt.After(maintainer.startedAt) && time.Since(state.PreparedAt) < sequenceLifetime && maintainer.checkSequences(ctx) == nil {
 		return nil
 	}
 	start := time.Now()
-	if _, err := run.Authority.PrepareSequences(ctx, &cellshiftv1.PrepareSequencesRequest{Lease: run.JobLease}); err != nil {
+	if _, err := maintainer.Authority.PrepareSequences(ctx, &cellshiftv1.PrepareSequencesRequest{Lease: maintainer.JobLease}); err != nil {
 		return fmt.Errorf("prepare sequences: %w", err)
 	}
 	state.StartedAt, state.PreparedAt = start, time.Now()
-	return run.checkSequences(ctx)
+	return maintainer.checkSequences(ctx)
 }
 
 // prepareSequencesEarly overlaps prepareSequences with the end of the copy.
-func (run *run) prepareSequencesEarly(ctx context.Context) {
+func (maintainer *targetMaintainer) prepareSequencesEarly(ctx context.Context) {
 	isEnding := func(progress *cellshiftv1.Progress) bool {
 		return progress.GetRowsEstimated()-progress.GetRowsCopied() <= finalRowCount && progress.GetEtaSeconds() < sequenceLifetime.Seconds()/4
 	}
-	for !isEnding(run.GetProgress()) {
+	for !isEnding(maintainer.GetProgress()) {
 		if pg.Sleep(ctx, maxRoundInterval) != nil {
 			return
 		}
 	}
-	if !run.GetSpecification().GetCutoverAllowed() {
+	if !maintainer.GetSpecification().GetCutoverAllowed() {
 		return
 	}
-	if err := run.prepareSequences(ctx); err != nil {
-		run.Logger.Debug("sequences will be prepared before the cutover", "error", err)
+	if err := maintainer.prepareSequences(ctx); err != nil {
+		maintainer.Logger.Debug("sequences will be prepared before the cutover", "error", err)
 	}
 }
 
-func (run *run) checkSequences(ctx context.Context) error {
-	return run.source.SequenceChecks.Use(ctx, func(source *pgx.Conn) error {
-		return run.target.SequenceChecks.Use(ctx, func(target *pgx.Conn) error { return idrange.CheckOrder(ctx, source, target) })
+func (maintainer *targetMaintainer) checkSequences(ctx context.Context) error {
+	return maintainer.source.SequenceChecks.Use(ctx, func(source *pgx.Conn) error {
+		return maintainer.target.SequenceChecks.Use(ctx, func(target *pgx.Conn) error { return idrange.CheckOrder(ctx, source, target) })
 	})
 }

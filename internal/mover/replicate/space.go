@@ -9,9 +9,11 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // On a full disk PostgreSQL cannot even vacuum the deleted rows of a failed move. So a move holds
@@ -35,26 +37,26 @@ const reserveTablespacesSQL = `
 		AND (t.oid = d.dattablespace OR has_tablespace_privilege(t.oid, 'CREATE'))`
 
 // checkCapacity adds a problem to plan if the tenant does not fit in the declared capacity of the target.
-func (run *run) checkCapacity(ctx context.Context, plan *cellshiftv1.Plan) error {
-	response, err := run.Authority.CheckCapacity(ctx, &cellshiftv1.CheckCapacityRequest{Lease: run.JobLease, Plan: plan})
+func (maintainer *targetMaintainer) checkCapacity(ctx context.Context, plan *cellshiftv1.Plan) error {
+	response, err := maintainer.Authority.CheckCapacity(ctx, &cellshiftv1.CheckCapacityRequest{Lease: maintainer.JobLease, Plan: plan})
 	if err != nil {
-		return fmt.Errorf("check the capacity of %s: %w", run.target.Name, err)
+		return fmt.Errorf("check the capacity of %s: %w", maintainer.target.Name, err)
 	}
 	plan.Problems = append(plan.Problems, response.GetProblems()...)
 	return nil
 }
 
 // createReserve returns the connection that holds the reserve, or nil if the move needs none.
-func (run *run) createReserve(ctx context.Context) (*pgx.Conn, error) {
-	byteCount := min(maxReserveBytes, run.GetProgress().GetBytesEstimated()/reserveDivisor)
-	if byteCount < minReserveBytes || !run.isLoadingTarget() {
+func (maintainer *targetMaintainer) createReserve(ctx context.Context) (*pgx.Conn, error) {
+	byteCount := min(maxReserveBytes, maintainer.GetProgress().GetBytesEstimated()/reserveDivisor)
+	if byteCount < minReserveBytes || !maintainer.isLoadingTarget() {
 		return nil, nil
 	}
-	conn, err := pg.Connect(ctx, run.target.DSN)
+	conn, err := pg.Connect(ctx, maintainer.target.DSN)
 	if err != nil {
 		return nil, err
 	}
-	rows, _ := conn.Query(ctx, reserveTablespacesSQL, sliceutil.Map(run.applier.Catalog.Owned, func(table *transfer.Table) uint32 { return table.Target.OID }))
+	rows, _ := conn.Query(ctx, reserveTablespacesSQL, sliceutil.Map(maintainer.applier.Catalog.Owned, func(table *transfer.Table) uint32 { return table.Target.OID }))
 	tablespaces, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	for index := 0; index < len(tablespaces) && err == nil; index++ {
 		// Under this fillfactor each row takes a page. The replica role skips the application's event triggers.
@@ -67,27 +69,41 @@ func (run *run) createReserve(ctx context.Context) (*pgx.Conn, error) {
 	}
 	pg.Close(conn)
 	if pg.HasCode(err, pgerrcode.InsufficientPrivilege) {
-		run.Logger.Warn("the move holds no reserve of disk space", "error", err)
-		return pg.Connect(ctx, run.target.DSN)
+		maintainer.Logger.Warn("the move holds no reserve of disk space", "error", err)
+		return pg.Connect(ctx, maintainer.target.DSN)
 	}
-	return nil, fmt.Errorf("reserve %d bytes on %s: %w", byteCount, run.target.Name, err)
+	return nil, fmt.Errorf("reserve %d bytes on %s: %w", byteCount, maintainer.target.Name, err)
 }
 
-// holdReserve closes conn once the move is ready. If isMeasured, it ends the run before the target's volumes are full.
-func (run *run) holdReserve(ctx context.Context, conn *pgx.Conn, isMeasured bool) error {
+// keepReserve closes conn once the move is ready. If isMeasured, it ends the run before the target's volumes are full.
+func (maintainer *targetMaintainer) keepReserve(ctx context.Context, conn *pgx.Conn, isMeasured bool) error {
 	defer pg.Close(conn)
-	for frozenAt := time.Now(); run.GetSpecification().GetPhase() < cellshiftv1.Phase_PHASE_READY; {
+	isDiskFull := func() bool { return pg.HasCode(context.Cause(ctx), pgerrcode.DiskFull) }
+	// A cancelled statement would end the session, and so release the reserve.
+	sessionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		if isDiskFull() {
+			_ = pg.Sleep(sessionContext, cells.HealthTimeout) // An error means that keepReserve has returned.
+		}
+		cancel()
+	})()
+	for frozenAt := time.Now(); maintainer.GetSpecification().GetPhase() < cellshiftv1.Phase_PHASE_READY; {
 		err := pg.Sleep(ctx, freeSpaceInterval)
 		if err == nil && isMeasured {
-			err = run.checkFreeSpace(ctx, conn, 0)
+			err = maintainer.checkFreeSpace(sessionContext, conn, 0)
 		} else if err == nil {
-			err = conn.Ping(ctx)
+			err = conn.Ping(sessionContext)
 		}
 		if err == nil && time.Since(frozenAt) > reserveFreezeInterval {
-			frozenAt, err = time.Now(), freezeReserve(ctx, conn)
+			frozenAt, err = time.Now(), freezeReserve(sessionContext, conn)
+		}
+		if isDiskFull() {
+			// The backends of cancelled chunks still write the rows in their socket buffers, which can exceed the reserve.
+			return fence.EndImportTransactions(sessionContext, conn, maintainer.Lease)
 		}
 		if err != nil {
-			return fmt.Errorf("hold the reserve on %s: %w", run.target.Name, err)
+			return fmt.Errorf("hold the reserve on %s: %w", maintainer.target.Name, err)
 		}
 	}
 	return nil

@@ -2,13 +2,12 @@ package replicate
 
 import (
 	"context"
-	"fmt"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/textformat"
+	"github.com/cellshift/cellshift/internal/util/textformat"
 )
 
 const (
@@ -19,11 +18,11 @@ const (
 )
 
 // checkStandbys keeps an attempt from starting while a standby would fail it, or would know nothing of it if promoted.
-func (run *run) checkStandbys(ctx context.Context) (*waitReason, error) {
-	if err := fence.PermitSeal(ctx, run.source.Control, run.Lease); err != nil {
+func (cellChecks *cellChecker) checkStandbys(ctx context.Context) (*waitReason, error) {
+	if err := fence.PermitSeal(ctx, cellChecks.source.Control, cellChecks.Lease); err != nil {
 		return nil, err
 	}
-	for _, endpoint := range []*cells.Endpoint{run.source, run.target} {
+	for _, endpoint := range []*cells.Endpoint{cellChecks.source, cellChecks.target} {
 		address, err := pg.FindDetachedStandby(ctx, endpoint.DSN)
 		if err != nil {
 			return nil, err
@@ -35,32 +34,26 @@ func (run *run) checkStandbys(ctx context.Context) (*waitReason, error) {
 			return reason, err
 		}
 	}
-	address, err := pg.FindHostWithoutCommits(ctx, run.target.Control, run.target.DSN, run.GetSpecification().GetTargetPrimaryHosts(), false)
+	address, err := pg.FindHostWithoutCommits(ctx, cellChecks.target.Control, cellChecks.target.DSN, cellChecks.GetSpecification().GetTargetPrimaryHosts(), false)
 	if err != nil {
 		return nil, err
 	}
 	if address != "" {
 		return newWaitReason("host %s of %s to confirm that it has received the copy, because it would lack the tenant if promoted; "+
-			"if it will not be promoted, run `cellshift cell add %s` with a DSN that omits it", address, run.target.Name, run.target.Name), nil
+			"if it will not be promoted, run `cellshift cell add %s` with a DSN that omits it", address, cellChecks.target.Name, cellChecks.target.Name), nil
 	}
-	return run.checkUninformedStandbys(ctx)
+	return cellChecks.checkUninformedStandbys(ctx)
 }
 
 // checkUninformedStandbys waits for a standby of the source that can lack the export or its permission to be sealed. A stopped one
 // is safe: it replays both before any commit of its next lifetime, and without such a commit its promotion counts as a restore.
-func (run *run) checkUninformedStandbys(ctx context.Context) (*waitReason, error) {
-	position, err := pg.ReadFlushPosition(ctx, run.source.Control)
-	if err != nil {
-		return nil, fmt.Errorf("cell %s: %w", run.source.Name, err)
-	}
-	run.sourceStandbys.Close()
-	var address string
-	address, run.sourceStandbys, err = pg.FindUninformedHost(ctx, run.source.DSN, position, run.GetSpecification().GetSourcePrimaryHosts())
+func (cellChecks *cellChecker) checkUninformedStandbys(ctx context.Context) (*waitReason, error) {
+	address, err := pg.FindHostWithoutCommits(ctx, cellChecks.source.Control, cellChecks.source.DSN, cellChecks.GetSpecification().GetSourcePrimaryHosts(), false)
 	if err != nil || address == "" {
 		return nil, err
 	}
 	return newWaitReason("host %s of %s to confirm that it has received the start of this move, because it would serve the tenant if promoted; "+
-		"if it will not be promoted, run `%s` with a DSN that omits it", address, run.source.Name, textformat.FormatCommand("cell add", string(run.source.Name))), nil
+		"if it will not be promoted, run `%s` with a DSN that omits it", address, cellChecks.source.Name, textformat.FormatCommand("cell add", string(cellChecks.source.Name))), nil
 }
 
 // checkStandbyReplay selects the delayed standbys, for which the pause waits only until they have flushed its commits.

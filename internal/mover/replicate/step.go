@@ -1,10 +1,11 @@
 package replicate
 
 import (
+	"cmp"
 	"time"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 )
 
 // roundState is everything that the round loop of one run has learned.
@@ -39,13 +40,15 @@ type roundOutcome struct {
 	duration         time.Duration
 	// hasConverged is true if a further round would be no shorter.
 	hasConverged bool
+	// overlapsSpooling is true if the next round may have to read the spool, which would prolong or abort a pause.
+	overlapsSpooling bool
 	// missingReference prevents the phase READY, and the others prevent an attempt.
-	missingReference, subtreeWait, reinsertionWait, longWriter *waitReason
-	isReported, areWritersChecked                              bool
+	missingReference, backlogWait, subtreeWait, longWriter *waitReason
+	isReported, areWritersChecked                          bool
 	// subtreeBlocker is the transaction that subtreeWait names.
 	subtreeBlocker *fence.Transaction
-	// needsEdgeHold is true if new pending keys keep blocking the cutover.
-	needsEdgeHold bool
+	// needsReparentingLock is true if new pending keys keep blocking the cutover.
+	needsReparentingLock bool
 }
 
 // jobState is the input of chooseStep that does not belong to one run.
@@ -69,10 +72,12 @@ const (
 	// actionWaitForPermission also forgets earlier attempts.
 	actionWaitForPermission
 	actionCheckWriters
+	// actionPollWriters repeats actionCheckWriters without a round.
+	actionPollWriters
 	actionPrepareTarget
 	actionAttemptCutover
 	// These are the interventions against long writers.
-	actionHoldLongTransactions
+	actionDelayLongTransactions
 	actionAttemptLongFreeze
 	actionAttemptCancellation
 )
@@ -80,7 +85,7 @@ const (
 // step is what the round loop does next.
 type step struct {
 	action action
-	// reason, if not nil, is shown by actionRunRound and actionWait.
+	// reason, if not nil, is shown by actionRunRound, actionWait and actionPollWriters.
 	reason *waitReason
 	// phase is the argument of actionRecordPhase.
 	phase cellshiftv1.Phase
@@ -101,7 +106,7 @@ func chooseStep(state roundState, job jobState, now time.Time) step {
 	case !isVerified && job.recordedPhase != latest.chunkPhase:
 		return step{action: actionRecordPhase, phase: latest.chunkPhase}
 	case !latest.isComplete:
-		return step{action: actionRunRound, reason: spoolWait}
+		return step{action: actionRunRound, reason: cmp.Or(latest.backlogWait, spoolWait)}
 	case !isVerified:
 		return step{action: actionWait}
 	case latest.missingReference != nil:
@@ -127,34 +132,40 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 	next, attemptAt := interventionNone, now
 	if latest.longWriter != nil && !job.schedule.writers.blockedSince.IsZero() {
 		next = job.schedule.chooseIntervention(now)
-	} else if latest.needsEdgeHold && job.schedule.writers.mayIntervene(now) {
-		next = interventionHold
+	} else if latest.needsReparentingLock && job.schedule.writers.mayIntervene(now) {
+		next = interventionDelayWriters
 	}
-	if next == interventionHold {
-		attemptAt = now.Add(maxHoldDuration)
+	if next == interventionDelayWriters {
+		attemptAt = now.Add(maxDelayDuration)
 	}
 	isPrepared := state.isTargetPrepared && attemptAt.Before(state.preparedUntil)
 	switch {
 	case !job.isCutoverAllowed:
 		// No reason is shown: the controllers know whether a request or a window is missing.
 		return step{action: actionWaitForPermission}
+	case job.schedule.pauses.isExhausted():
+		return step{action: actionWait, reason: newWaitReason("the operator: %s", job.schedule.pauses.describeLimit())}
+	case latest.backlogWait != nil:
+		return step{action: actionRunRound, reason: latest.backlogWait}
 	case now.Before(job.schedule.notBefore):
 		return step{action: actionWait, reason: newWaitReason("the next cutover attempt; the last one was aborted: %v", job.schedule.lastFailure)}
 	case !latest.areWritersChecked:
 		return step{action: actionCheckWriters}
+	case latest.longWriter != nil && next == interventionNone && isPrepared && latest.duration <= budget && job.schedule.canRoundOutlastHold(now):
+		return step{action: actionPollWriters, reason: latest.longWriter}
 	case latest.longWriter != nil && next == interventionNone && (isPrepared || job.schedule.writers.greatestAge >= maxLockTimeout):
 		// A younger writer is expected to end while the gates run.
 		return step{action: actionWait, reason: latest.longWriter}
-	case latest.subtreeWait != nil && (next == interventionNone || next == interventionLongFreeze && !latest.needsEdgeHold):
+	case latest.subtreeWait != nil && (next == interventionNone || next == interventionLongFreeze && !latest.needsReparentingLock):
 		return step{action: actionWait, reason: latest.subtreeWait}
-	case latest.reinsertionWait != nil && latest.longWriter == nil:
-		return step{action: actionWait, reason: latest.reinsertionWait}
 	case !isPrepared && now.Before(state.closedGate.retryAt):
 		return step{action: actionWait, reason: state.closedGate.reason}
 	case !isPrepared:
 		return step{action: actionPrepareTarget}
-	case next == interventionHold:
-		return step{action: actionHoldLongTransactions}
+	case latest.overlapsSpooling:
+		return step{action: actionRunRound, reason: spoolWait}
+	case next == interventionDelayWriters:
+		return step{action: actionDelayLongTransactions}
 	case latest.duration <= budget && next == interventionLongFreeze:
 		return step{action: actionAttemptLongFreeze}
 	case latest.duration <= budget && next == interventionCancellation:
@@ -164,6 +175,6 @@ func chooseCutoverStep(state roundState, job jobState, now time.Time) step {
 	case budget < job.schedule.limits.GetMaxRoundDuration():
 		return step{action: actionRunRound}
 	}
-	return step{action: actionWait, reason: newWaitReason("the changes to converge: applying them takes %s per round, and a cutover needs less than %s; the round trip to the cells is %s, and the setting max-pause is %s",
-		latest.duration.Round(time.Millisecond), budget.Round(time.Millisecond), job.schedule.limits.RoundTrip.Round(100*time.Microsecond), job.schedule.limits.MaxPause)}
+	return step{action: actionWait, reason: newWaitReason("the changes to converge: applying them takes %s per round, and a cutover needs less than %s; the round trip to the cells is %s, and %s",
+		latest.duration.Round(time.Millisecond), budget.Round(time.Millisecond), job.schedule.limits.RoundTrip.Round(100*time.Microsecond), job.schedule.pauses.describeLimit())}
 }

@@ -17,6 +17,7 @@ type condition int
 const (
 	conditionUnverified condition = iota
 	conditionSpooled
+	conditionSpooling
 	conditionMissingReference
 	conditionForeignOrphan
 	conditionSubtrees
@@ -57,7 +58,7 @@ func (s *simulation) runRound() {
 	s.observed, s.hasRound, s.hasCheckedWriters, s.stepsSinceRound = [conditionCount]bool{}, true, false, 0
 	latest := &roundOutcome{
 		chunkPhase: cellshiftv1.Phase_PHASE_READY, isComplete: s.getReason(conditionSpooled) == nil, duration: time.Duration(1+s.random.IntN(200)) * time.Millisecond,
-		missingReference: s.getReason(conditionMissingReference), subtreeWait: s.getReason(conditionSubtrees),
+		missingReference: s.getReason(conditionMissingReference), subtreeWait: s.getReason(conditionSubtrees), overlapsSpooling: s.getReason(conditionSpooling) != nil,
 	}
 	if s.getReason(conditionUnverified) != nil {
 		latest.chunkPhase = cellshiftv1.Phase_PHASE_VERIFYING
@@ -119,14 +120,14 @@ func (s *simulation) executeStep() {
 			oldestAge = time.Duration(1+s.random.IntN(3000)) * time.Millisecond
 		}
 		s.job.schedule.recordWriters(oldestAge, s.state.isTargetPrepared, s.now)
-	case actionHoldLongTransactions:
+	case actionDelayLongTransactions:
 		s.requireCompleteCopy()
 		require.True(s.t, s.hasPassedGates && s.observed[conditionLongWriter] && s.job.isCutoverAllowed, "%+v", s)
-		s.job.schedule.recordIntervention(s.now, s.now.Add(maxHoldDuration))
+		s.job.schedule.recordIntervention(s.now, s.now.Add(maxDelayDuration))
 	case actionAttemptLongFreeze:
 		require.True(s.t, s.observed[conditionLongWriter])
 		s.observed[conditionLongWriter] = false
-		s.job.schedule.recordIntervention(s.now, s.now.Add(maxHoldDuration))
+		s.job.schedule.recordIntervention(s.now, s.now.Add(maxDelayDuration))
 		s.abortAttempt()
 	case actionPrepareTarget:
 		s.requireCompleteCopy()

@@ -6,23 +6,23 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/feature/tenantsequence"
 	"github.com/cellshift/cellshift/internal/mover/cutover"
-	"github.com/cellshift/cellshift/internal/tenantsequence"
 )
 
-func (run *run) getSequenceMove() tenantsequence.Move {
+func (cellChecks *cellChecker) getSequenceMove() tenantsequence.Move {
 	return tenantsequence.Move{
-		Tenant: run.Lease.Tenant, Rules: run.source.Catalog.Schema.Sequences,
-		Source: run.source.Control, Target: run.target.Control, SourceName: run.source.Name, TargetName: run.target.Name,
+		Tenant: cellChecks.Lease.Tenant, Rules: cellChecks.source.Catalog.Schema.Sequences,
+		Source: cellChecks.source.Control, Target: cellChecks.target.Control, SourceName: cellChecks.source.Name, TargetName: cellChecks.target.Name,
 	}
 }
 
 // checkDefinitionsAndSequences defines the tenant's sequences on the target. The plan follows the
 // comparison, so checkDefinitionVersions also detects a sequence that is newer than the plan.
-func (run *run) checkDefinitionsAndSequences(ctx context.Context) (*waitReason, error) {
-	move := run.getSequenceMove()
+func (cellChecks *cellChecker) checkDefinitionsAndSequences(ctx context.Context) (*waitReason, error) {
+	move := cellChecks.getSequenceMove()
 	for hasExecuted := false; ; hasExecuted = true {
-		difference, err := run.checkDefinitions(ctx)
+		difference, err := cellChecks.checkDefinitions(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -31,31 +31,31 @@ func (run *run) checkDefinitionsAndSequences(ctx context.Context) (*waitReason, 
 			return nil, err
 		}
 		// A revert is the remedy for a move that an unresolved column has damaged.
-		if specification := run.GetSpecification(); !specification.GetIsReverse() && !specification.GetIsRevert() {
-			plan.Questions = slices.Concat(run.source.Catalog.Schema.OpenQuestions, plan.Questions)
+		if specification := cellChecks.GetSpecification(); !specification.GetIsReverse() && !specification.GetIsRevert() {
+			plan.Questions = slices.Concat(cellChecks.source.Catalog.Schema.OpenQuestions, plan.Questions)
 		}
 		switch {
 		case len(plan.Questions) > 0:
 			return newWaitReason("an answer: %s; remedy: %s", plan.Questions[0].Description, plan.Questions[0].Remedy), nil
 		case difference != nil || len(plan.Statements) == 0:
-			run.definitions.tenantSequences, run.definitions.hasNewSequences = plan.Names, plan.HasNewSequences
+			cellChecks.definitions.tenantSequences = plan.Names
 			return difference, nil
 		case hasExecuted:
-			return newWaitReason("the tenant's sequences to stop changing: cell %s still needs %s", run.target.Name, plan.Statements[0]), nil
+			return newWaitReason("the tenant's sequences to stop changing: cell %s still needs %s", cellChecks.target.Name, plan.Statements[0]), nil
 		}
-		if err := move.ExecutePlan(ctx, plan, run.Lease); err != nil {
+		if err := move.ExecutePlan(ctx, plan, cellChecks.Lease); err != nil {
 			return nil, err
 		}
 	}
 }
 
 // runAttempt gives attempt a connection for the tenant's sequences, if it has any.
-func (run *run) runAttempt(ctx context.Context, attempt *cutover.Cutover) error {
-	if len(run.definitions.tenantSequences) == 0 && !run.definitions.hasNewSequences {
+func (cellChecks *cellChecker) runAttempt(ctx context.Context, attempt *cutover.Cutover) error {
+	if len(cellChecks.definitions.tenantSequences) == 0 {
 		return attempt.Run(ctx)
 	}
-	return run.source.SequenceChecks.Use(ctx, func(source *pgx.Conn) error {
-		sequences := tenantsequence.Transfer{Names: run.definitions.tenantSequences, Lease: run.Lease, Source: source, Target: attempt.Target}
+	return cellChecks.source.SequenceChecks.Use(ctx, func(source *pgx.Conn) error {
+		sequences := tenantsequence.Transfer{Names: cellChecks.definitions.tenantSequences, Lease: cellChecks.Lease, Source: source, Target: attempt.Target}
 		// It is the first step, because it shares the drain's timeout.
 		attempt.SealedSteps = slices.Insert(attempt.SealedSteps, 0, cutover.SealedStep{Name: "sequences", Run: sequences.MovePositions})
 		return attempt.Run(ctx)

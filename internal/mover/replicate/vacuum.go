@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/data/chunk"
 )
 
 const (
@@ -20,12 +20,14 @@ const (
 	// The moves of tenants below minVacuumedRowCount vacuum one target at most once in vacuumInterval, which is autovacuum's default.
 	minVacuumedRowCount = 100_000
 	vacuumInterval      = time.Minute
+	// analysisRetryTimeout is bounded because statistics affect only speed, and a vacuum against wraparound can hold its lock for hours.
+	analysisRetryTimeout = time.Minute
 )
 
 // dueVacuumsSQL lists a statement for each table of $1, or partition of one, that the target's autovacuum would process.
 // It uses the server's thresholds, and leaves a table with options of its own to autovacuum.
 const dueVacuumsSQL = `
-	SELECT CASE WHEN needs_vacuum THEN 'VACUUM (ANALYZE, SKIP_LOCKED, TRUNCATE false, PARALLEL 0) ' ELSE 'ANALYZE (SKIP_LOCKED) ' END || oid::regclass
+	SELECT CASE WHEN needs_vacuum THEN 'VACUUM (ANALYZE ' || needs_analyze || ', SKIP_LOCKED, TRUNCATE false, PARALLEL 0) ' ELSE 'ANALYZE (SKIP_LOCKED) ' END || oid::regclass
 	FROM pg_class, greatest(reltuples, 0) AS row_count, LATERAL (SELECT
 		pg_stat_get_ins_since_vacuum(oid) > nullif(current_setting('autovacuum_vacuum_insert_threshold')::integer, -1)
 			+ row_count * current_setting('autovacuum_vacuum_insert_scale_factor')::real AS needs_vacuum,
@@ -34,34 +36,56 @@ const dueVacuumsSQL = `
 	WHERE current_setting('autovacuum')::boolean AND relkind = 'r' AND coalesce(pg_partition_root(oid), oid) = ANY ($1::oid[])
 		AND coalesce(reloptions::text, '') NOT LIKE '%autovacuum%' AND CASE WHEN needs_vacuum OR needs_analyze THEN pg_relation_size(oid) <= $2 END`
 
-// vacuumTarget does, once per run, the work that the copy has left for the target's next autovacuum pass. Each table of that pass
-// invalidates plans in every session, which after the cutover would include the tenant's. See journal/after-the-flip.md.
-func (run *run) vacuumTarget(ctx context.Context) (*waitReason, error) {
-	if run.GetSpecification().GetIsRevert() || run.isTargetVacuumed.Swap(true) {
+// vacuumTarget prepares the target's tables for the application, once per run. The old copy of a revert has served it.
+func (maintainer *targetMaintainer) vacuumTarget(ctx context.Context) (*waitReason, error) {
+	if maintainer.GetSpecification().GetIsRevert() || maintainer.isTargetVacuumed.Swap(true) {
 		return nil, nil
 	}
-	if run.GetProgress().GetRowsCopied() < minVacuumedRowCount && time.Since(time.Unix(0, run.target.VacuumedAt.Load())) < vacuumInterval {
-		return nil, nil
+	if err := maintainer.vacuumSmallTables(ctx); err != nil {
+		return nil, fmt.Errorf("vacuum %s: %w", maintainer.target.Name, err)
 	}
-	var relations []uint32
-	for _, table := range run.applier.Catalog.Owned {
-		relations = append(relations, table.Target.OID)
-	}
-	statements, err := run.listDueVacuums(ctx, relations)
-	if err == nil && len(statements) >= minVacuumedTableCount {
-		run.target.VacuumedAt.Store(time.Now().UnixNano())
-		run.Status.SetWaitingFor(fmt.Sprintf("%d tables of %s to be vacuumed or analyzed", len(statements), run.target.Name))
-		run.Status.SetPendingVacuums(len(statements), true)
-		err = run.runOnTarget(ctx, statements)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("vacuum %s: %w", run.target.Name, err)
-	}
-	return nil, nil
+	return nil, maintainer.runDueAnalyses(ctx)
 }
 
-func (run *run) listDueVacuums(ctx context.Context, relations []uint32) (statements []string, err error) {
-	err = run.target.Reads.Use(ctx, func(conn *pgx.Conn) error {
+func (maintainer *targetMaintainer) runDueAnalyses(ctx context.Context) error {
+	analyses := maintainer.tracker.ListDueAnalyses()
+	if len(analyses) == 0 {
+		return nil
+	}
+	maintainer.Status.SetWaitingFor(fmt.Sprintf("%d tables of %s to be analyzed", len(analyses), maintainer.target.Name))
+	if err := maintainer.runWithKeepalive(ctx, func() error {
+		return runOnTarget(ctx, maintainer.run, analyses, func(ctx context.Context, analyze chunk.Analysis) error {
+			defer maintainer.Status.RecordProgress()
+			return analyze(ctx)
+		})
+	}); err != nil {
+		return fmt.Errorf("analyze the tables of %s: %w", maintainer.target.Name, err)
+	}
+	return nil
+}
+
+// vacuumSmallTables does the work that the copy has left for the target's next autovacuum pass. Each table of that pass
+// invalidates plans in every session, which after the cutover would include the tenant's. See journal/after-the-flip.md.
+func (maintainer *targetMaintainer) vacuumSmallTables(ctx context.Context) error {
+	if maintainer.GetProgress().GetRowsCopied() < minVacuumedRowCount && time.Since(time.Unix(0, maintainer.target.VacuumedAt.Load())) < vacuumInterval {
+		return nil
+	}
+	var relations []uint32
+	for _, table := range maintainer.applier.Catalog.Owned {
+		relations = append(relations, table.Target.OID)
+	}
+	statements, err := maintainer.listDueVacuums(ctx, relations)
+	if err == nil && len(statements) >= minVacuumedTableCount {
+		maintainer.target.VacuumedAt.Store(time.Now().UnixNano())
+		maintainer.Status.SetWaitingFor(fmt.Sprintf("%d tables of %s to be vacuumed or analyzed", len(statements), maintainer.target.Name))
+		maintainer.Status.SetPendingVacuums(len(statements), true)
+		err = runOnTarget(ctx, maintainer.run, statements, maintainer.executeVacuum)
+	}
+	return err
+}
+
+func (maintainer *targetMaintainer) listDueVacuums(ctx context.Context, relations []uint32) (statements []string, err error) {
+	err = maintainer.target.Reads.Use(ctx, func(conn *pgx.Conn) error {
 		rows, _ := conn.Query(ctx, dueVacuumsSQL, pgx.QueryExecModeDescribeExec, relations, maxVacuumedTableBytes) // CollectRows reports the error.
 		statements, err = pgx.CollectRows(rows, pgx.RowTo[string])
 		return err
@@ -71,30 +95,30 @@ func (run *run) listDueVacuums(ctx context.Context, relations []uint32) (stateme
 
 // executeVacuum ignores a statement that the server rejects, since it affects only speed. ANALYZE
 // evaluates index expressions, whose functions can need the application's search_path.
-func (run *run) executeVacuum(ctx context.Context, sql string) error {
+func (maintainer *targetMaintainer) executeVacuum(ctx context.Context, sql string) error {
 	start := time.Now()
-	err := run.target.Reads.Use(ctx, func(conn *pgx.Conn) error { return conn.PgConn().Exec(ctx, sql).Close() })
+	err := maintainer.target.Reads.Use(ctx, func(conn *pgx.Conn) error { return conn.PgConn().Exec(ctx, sql).Close() })
 	if serverError, isRejected := errors.AsType[*pgconn.PgError](err); isRejected && serverError.SeverityUnlocalized == "ERROR" && ctx.Err() == nil {
-		run.Logger.Warn("a table was not vacuumed", "statement", sql, "error", err)
+		maintainer.Logger.Warn("a table was not vacuumed", "statement", sql, "error", err)
 		err = nil
 	}
 	if err == nil {
-		run.Status.RecordProgress()
-		run.Status.RecordVacuum(time.Since(start))
+		maintainer.Status.RecordProgress()
+		maintainer.Status.RecordVacuum(time.Since(start))
 	}
 	return err
 }
 
-// runOnTarget runs statements as throttled streams.
-func (run *run) runOnTarget(ctx context.Context, statements []string) error {
+// runOnTarget executes tasks as throttled streams.
+func runOnTarget[Task string | chunk.Analysis](ctx context.Context, run *run, tasks []Task, execute func(context.Context, Task) error) error {
 	streams, ctx := run.throttle.NewGroup(ctx)
-	for _, sql := range statements {
+	for _, task := range tasks {
 		if err := streams.Acquire(ctx); err != nil {
 			return streams.Abort(err)
 		}
 		streams.Go(func() error {
 			start := time.Now()
-			if err := run.executeVacuum(ctx, sql); err != nil {
+			if err := execute(ctx, task); err != nil {
 				return err
 			}
 			return run.throttle.PaceRead(ctx, start)

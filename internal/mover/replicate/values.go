@@ -5,17 +5,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 )
-
-// requireCreatedRows fails a revert if reverse replication has omitted an immutable row that the tenant has created.
-func (run *run) requireCreatedRows(ctx context.Context) (*waitReason, error) {
-	return nil, run.applier.RequireCreatedRows(ctx)
-}
 
 func (run *run) prepareApplier(ctx context.Context) error {
 	if run.specification.GetIsReverse() {
-		run.applier.DeferCreatedRowCollisions()
+		run.applier.DeferImmutableCollisions()
 	}
 	if err := run.applier.Prepare(ctx); err != nil {
 		return err

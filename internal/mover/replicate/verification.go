@@ -9,16 +9,16 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
-	"github.com/cellshift/cellshift/internal/failpoint"
-	"github.com/cellshift/cellshift/internal/fence"
-	"github.com/cellshift/cellshift/internal/mover/changelog"
-	"github.com/cellshift/cellshift/internal/mover/chunk"
+	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/checkpoint"
+	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/cell/throttle"
+	"github.com/cellshift/cellshift/internal/data/chunk"
+	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/data/verify"
 	"github.com/cellshift/cellshift/internal/mover/copyaudit"
-	"github.com/cellshift/cellshift/internal/mover/ledger"
-	"github.com/cellshift/cellshift/internal/mover/throttle"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
-	"github.com/cellshift/cellshift/internal/mover/verify"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const (
@@ -49,7 +49,7 @@ func (run *run) offerSnapshots(ctx context.Context, latest *round) error {
 		return nil
 	}
 	var target *pg.Snapshot
-	err := ledger.RecordMarker(ctx, run.target.Control, run.Lease, latest.batch.GetMarker())
+	err := checkpoint.RecordMarker(ctx, run.target.Control, run.Lease, latest.batch.GetMarker())
 	if err == nil {
 		target, err = run.target.Snapshots.ExportSnapshot(ctx)
 	}
@@ -90,8 +90,11 @@ func (run *run) requestSnapshots(ctx context.Context) (*snapshotPair, error) {
 	}
 }
 
+// verifier compares the copy with the source, and schedules the repairs.
+type verifier struct{ *run }
+
 // verifyChunks compares each chunk soon after its copy, while others are still being copied.
-func (run *run) verifyChunks(ctx context.Context) error {
+func (run verifier) verifyChunks(ctx context.Context) error {
 	defer sendSignal(run.wake)
 	var closers sync.WaitGroup
 	defer closers.Wait()
@@ -144,7 +147,7 @@ func (run *run) startComparisons(ctx context.Context, streams *throttle.Group, c
 }
 
 // verifyBatch compares the chunks of batch.
-func (run *run) verifyBatch(ctx context.Context, snapshots *snapshotPair, batch chunk.Batch) error {
+func (run verifier) verifyBatch(ctx context.Context, snapshots *snapshotPair, batch chunk.Batch) error {
 	for range batch {
 		failpoint.Reach("verify/before-chunk")
 	}
@@ -173,7 +176,7 @@ func (run *run) verifyBatch(ctx context.Context, snapshots *snapshotPair, batch 
 }
 
 // repairChunk schedules the keys that differ for repair, unless a copy audit protects them.
-func (run *run) repairChunk(ctx context.Context, pair verify.Pair, chunk *chunk.Chunk) error {
+func (run verifier) repairChunk(ctx context.Context, pair verify.Pair, chunk *chunk.Chunk) error {
 	if run.tracker.WithholdRepair(chunk) {
 		return nil
 	}
@@ -217,7 +220,7 @@ func (run *run) repairChunk(ctx context.Context, pair verify.Pair, chunk *chunk.
 	run.Logger.Warn("verification found differences; repairing", "keys", repairs.Count, "first", first)
 	if count := run.tracker.MarkRepaired(chunk); count > maxMismatches {
 		// After DDL that changes a table's logged key, the repairs can be exhausted before the periodic catalog check ends the run.
-		if err := (auditedRun{run}).CheckCatalogs(ctx); err != nil {
+		if err := run.catalogs.checkCells(ctx); err != nil {
 			return err
 		}
 		return fmt.Errorf("%w: verification failed again after %d repairs: %s", transfer.ErrUnmovable, maxMismatches, first)

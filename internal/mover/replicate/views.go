@@ -10,8 +10,8 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/mover/cells"
-	"github.com/cellshift/cellshift/internal/schemadiff"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/schema/schemadiff"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // viewState relates the target's materialized views to the source's. Its maps have versions by name.
@@ -29,16 +29,17 @@ type viewState struct {
 
 // refreshViews makes the target's materialized views at least as new as the source's, for the tenant's rows.
 // That takes a complete round between the source's refresh and the target's.
-func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
-	unpopulated, err := schemadiff.ListUnpopulatedViews(ctx, newComparedCell(run.source))
+func (maintainer *targetMaintainer) refreshViews(ctx context.Context) (*waitReason, error) {
+	source, target := maintainer.catalogs.getDefinitionCells()
+	unpopulated, err := schemadiff.ListUnpopulatedViews(ctx, source)
 	if err != nil {
 		return nil, err
 	}
-	views, err := schemadiff.ListStaleViews(ctx, newComparedCell(run.source), newComparedCell(run.target))
+	views, err := schemadiff.ListStaleViews(ctx, source, target)
 	if err != nil {
 		return nil, err
 	}
-	state, versions := &run.definitions.views, maps.Clone(unpopulated)
+	state, versions := &maintainer.definitions.views, maps.Clone(unpopulated)
 	for _, view := range views {
 		if view.HasRowSecurity {
 			description, remedy := view.DescribeRowSecurity()
@@ -48,7 +49,7 @@ func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
 	}
 	if !maps.Equal(versions, state.observed) {
 		if state.observed != nil {
-			run.refreshHold.recordOutdatedViews(slices.Sorted(maps.Keys(versions)))
+			maintainer.refreshLock.recordOutdatedViews(slices.Sorted(maps.Keys(versions)))
 		}
 		*state = viewState{observed: versions, observedAt: time.Now(), refreshed: unpopulated, written: map[string]schemadiff.Version{}, blocking: state.blocking}
 	}
@@ -56,18 +57,18 @@ func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
 		if state.refreshed[view.Name] == view.Version && (!view.ReadsHiddenRows || state.written[view.Name] == view.TargetVersion) {
 			continue
 		}
-		description := fmt.Sprintf("%s on cell %s", view.GetRefreshSQL(), run.target.Name)
+		description := fmt.Sprintf("%s on cell %s", view.GetRefreshSQL(), maintainer.target.Name)
 		remedy := fmt.Sprintf("to skip it, add %q to allowed_differences in the tenancy file", view.GetContentName())
-		if run.Status.GetSyncedAt().Before(state.observedAt) {
-			sendSignal(run.wake)
-			return newWaitReason("%s, which follows every refresh on cell %s; %s", description, run.source.Name, remedy), nil
+		if maintainer.Status.GetSyncedAt().Before(state.observedAt) {
+			sendSignal(maintainer.wake)
+			return newWaitReason("%s, which follows every refresh on cell %s; %s", description, maintainer.source.Name, remedy), nil
 		}
-		run.Status.SetWaitingFor(description)
+		maintainer.Status.SetWaitingFor(description)
 		version, err := schemadiff.Version(""), schemadiff.ErrBlockingRefresh
 		if view.IsConcurrent() || !slices.Contains(state.blocking, view.Name) {
-			run.refreshHold.isTargetRefreshing.Store(true)
-			version, err = view.Refresh(ctx, run.target.Snapshots, run.Lease.Tenant)
-			run.refreshHold.isTargetRefreshing.Store(false)
+			maintainer.refreshLock.isTargetRefreshing.Store(true)
+			version, err = view.Refresh(ctx, maintainer.target.Snapshots, maintainer.Lease.Tenant)
+			maintainer.refreshLock.isTargetRefreshing.Store(false)
 		}
 		if errors.Is(err, schemadiff.ErrBlockingRefresh) {
 			state.blocking = sliceutil.AppendDistinct(state.blocking, view.Name)
@@ -84,9 +85,9 @@ func (run *run) refreshViews(ctx context.Context) (*waitReason, error) {
 }
 
 // checkViewVersions fails if a cell has refreshed a view since refreshViews. It follows the seal, which ends the tenant's reads on the source.
-func (run *run) checkViewVersions(ctx context.Context, _ domain.Attempt) error {
-	for cell, versions := range map[*cells.Endpoint]map[string]schemadiff.Version{run.source: run.definitions.views.refreshed, run.target: run.definitions.views.written} {
-		name, err := schemadiff.FindRefreshedView(ctx, cell.DefinitionChecks, versions, cell == run.target)
+func (maintainer *targetMaintainer) checkViewVersions(ctx context.Context, _ domain.Attempt) error {
+	for cell, versions := range map[*cells.Endpoint]map[string]schemadiff.Version{maintainer.source: maintainer.definitions.views.refreshed, maintainer.target: maintainer.definitions.views.written} {
+		name, err := schemadiff.FindRefreshedView(ctx, cell.DefinitionChecks, versions, cell == maintainer.target)
 		if err != nil {
 			return err
 		}

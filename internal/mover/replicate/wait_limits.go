@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/fence"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/mover/delay"
 )
 
@@ -24,7 +24,7 @@ func (loop *roundLoop) limitWait(ctx context.Context, reason *waitReason) error 
 	case latest.subtreeWait:
 		blocker = latest.subtreeBlocker
 	case latest.missingReference:
-		blocker = loop.assignmentWait.GetBlocker()
+		blocker = loop.sharedRows.assignmentWait.GetBlocker()
 	}
 	if blocker != nil {
 		if err := loop.Delays.CancelBlocker(ctx, loop.source.Control, *blocker); err != nil {

@@ -14,11 +14,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/backoff"
+	"github.com/cellshift/cellshift/internal/cell/checkpoint"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/mover/ledger"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/backoff"
 )
 
 const (
@@ -107,12 +107,12 @@ func (server *server) suspend(cause error) {
 }
 
 // getReplayedPredicate is true on a standby that has replayed marker.
-func getReplayedPredicate(marker ledger.Marker) string {
+func getReplayedPredicate(marker checkpoint.Marker) string {
 	return fmt.Sprintf("pg_is_in_recovery() AND EXISTS (SELECT FROM cellshift.log_marker WHERE reader_id = %s AND marker_number >= %d)", pg.QuoteLiteral(marker.ReaderID), marker.Number)
 }
 
 // waitForMarker fails unless the host is a suitable standby and shows marker within maxLag.
-func (server *server) waitForMarker(ctx context.Context, marker ledger.Marker) error {
+func (server *server) waitForMarker(ctx context.Context, marker checkpoint.Marker) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, maxLag, errLagging)
 	defer cancel()
 	for pollIndex := 0; ; pollIndex++ {

@@ -11,8 +11,8 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cellshift/cellshift/internal/mover/ledger"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
+	"github.com/cellshift/cellshift/internal/cell/checkpoint"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -23,38 +23,38 @@ const lagCheckInterval = 250 * time.Millisecond
 type Source struct {
 	servers Servers
 	// requestMarker returns a marker that is committed on the primary soon after the call.
-	requestMarker func() ledger.Marker
+	requestMarker func() checkpoint.Marker
 
 	mutex sync.Mutex
 	// required follows every change whose keys a round may have dropped.
-	required ledger.Marker
+	required checkpoint.Marker
 	// recent, requested at recentAt, is the marker by which all reads in progress measure the lag.
-	recent   ledger.Marker
+	recent   checkpoint.Marker
 	recentAt time.Time
 	// readPosition is at or after every commit that a finished read has seen.
 	readPosition pglogrepl.LSN
 }
 
 // NewSource returns a source whose reads see every commit that precedes the call.
-func NewSource(servers Servers, requestMarker func() ledger.Marker) *Source {
+func NewSource(servers Servers, requestMarker func() checkpoint.Marker) *Source {
 	return &Source{servers: servers, requestMarker: requestMarker, required: requestMarker()}
 }
 
 // RequireMarker must be called for each round that has changes, before its keys are classified:
 // it drops the keys of pending chunks, because the snapshots of those chunks will contain its changes.
-func (source *Source) RequireMarker(marker ledger.Marker) {
+func (source *Source) RequireMarker(marker checkpoint.Marker) {
 	source.mutex.Lock()
 	defer source.mutex.Unlock()
 	source.required = marker
 }
 
-func (source *Source) getRequiredMarker() ledger.Marker {
+func (source *Source) getRequiredMarker() checkpoint.Marker {
 	source.mutex.Lock()
 	defer source.mutex.Unlock()
 	return source.required
 }
 
-func (source *Source) getRecentMarker() ledger.Marker {
+func (source *Source) getRecentMarker() checkpoint.Marker {
 	source.mutex.Lock()
 	defer source.mutex.Unlock()
 	if time.Since(source.recentAt) >= lagCheckInterval {
@@ -90,7 +90,7 @@ func (source *Source) UseStandby(ctx context.Context, read func(conn *pgx.Conn, 
 	return transfer.ErrNoStandby
 }
 
-func (source *Source) readFromServer(ctx context.Context, server *server, required ledger.Marker, read func(conn *pgx.Conn, assertionSQL string) error) error {
+func (source *Source) readFromServer(ctx context.Context, server *server, required checkpoint.Marker, read func(conn *pgx.Conn, assertionSQL string) error) error {
 	// A hung standby reports no error, and a conflict with the read can stall its replay.
 	healthContext, cancel := context.WithCancelCause(ctx)
 	var lagWatcher sync.WaitGroup

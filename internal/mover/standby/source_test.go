@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cellshift/cellshift/internal/cell/checkpoint"
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/local/pgtest"
-	"github.com/cellshift/cellshift/internal/mover/ledger"
-	"github.com/cellshift/cellshift/internal/mover/transfer"
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
@@ -29,8 +29,8 @@ type fixture struct {
 }
 
 // commitMarker commits a marker on the primary, as the log reader does.
-func (f *fixture) commitMarker() ledger.Marker {
-	marker := ledger.Marker{ReaderID: "reader", Number: f.markerNumber.Add(1)}
+func (f *fixture) commitMarker() checkpoint.Marker {
+	marker := checkpoint.Marker{ReaderID: "reader", Number: f.markerNumber.Add(1)}
 	pgtest.Exec(f.t, f.primaryDSN, fmt.Sprintf("INSERT INTO cellshift.log_marker VALUES ('reader', %d)", marker.Number))
 	return marker
 }
@@ -105,7 +105,7 @@ func TestOnlyACurrentStandbyServesReads(t *testing.T) {
 	require.NotZero(t, f.source.GetReadPosition())
 
 	t.Log("a marker of another reader proves nothing")
-	f.source.RequireMarker(ledger.Marker{ReaderID: "other", Number: 1})
+	f.source.RequireMarker(checkpoint.Marker{ReaderID: "other", Number: 1})
 	f.requireNoStandby()
 	f.source.RequireMarker(f.commitMarker())
 

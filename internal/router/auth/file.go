@@ -20,6 +20,13 @@ var (
 	// verifierPattern matches a value of pg_authid.rolpassword.
 	verifierPattern = regexp.MustCompile(`^SCRAM-SHA-256\$(\d{1,9}):([^$]+)\$([^:]+):(.+)$`)
 	md5Pattern      = regexp.MustCompile(`^md5[0-9a-f]{32}$`)
+	// quotedLinePattern matches a line of PgBouncer's auth_file, in which a third field has no meaning.
+	quotedLinePattern = regexp.MustCompile(`^"((?:[^"]|"")+)"\s+"((?:[^"]|"")+)"(?:\s.*)?$`)
+	// ambiguousLinePattern matches an unquoted line that is more probably in another format: one with
+	// another separator before the first colon, with a quoted secret, or with the five fields of .pgpass.
+	ambiguousLinePattern = regexp.MustCompile(`^[^:]*[|,;="']|^[^:]*\s[^:\s]|^[^:]*:\s*(".*"|'.*')$|^[^:]*:(\d+|\*):[^:]+:[^:]+:`)
+
+	errLineFormat = errors.New(`expected user:password or user:verifier, or "user" "password" if either has spaces, quotes or separators`)
 )
 
 // entry is one line of a users file. It has either a password or a verifier.
@@ -28,8 +35,8 @@ type entry struct {
 	verifier scram.StoredCredentials
 }
 
-// parseUsersFile parses lines of the form user:secret. It skips empty lines and those that start
-// with #. Its errors contain no part of a line, which can be a password.
+// parseUsersFile parses lines of the form user:secret or "user" "secret". It skips empty lines and those
+// that start with # or a semicolon. Its errors contain no part of a line, which can be a password.
 func parseUsersFile(content []byte) (map[string]entry, error) {
 	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err != nil {
@@ -38,13 +45,12 @@ func parseUsersFile(content []byte) (map[string]entry, error) {
 	entries := map[string]entry{}
 	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)), "\n") {
 		line = strings.TrimSpace(line)
-		if line == "" || line[0] == '#' {
+		if line == "" || line[0] == '#' || line[0] == ';' {
 			continue
 		}
-		name, secret, _ := strings.Cut(line, ":")
-		name, secret = strings.TrimSpace(name), strings.TrimSpace(secret)
-		if name == "" || secret == "" {
-			return nil, fmt.Errorf("line %d: expected user:password or user:verifier", index+1)
+		name, secret, err := splitLine(line)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", index+1, err)
 		}
 		if _, isDuplicate := entries[name]; isDuplicate {
 			return nil, fmt.Errorf("line %d: the user also has an earlier line", index+1)
@@ -60,11 +66,24 @@ func parseUsersFile(content []byte) (map[string]entry, error) {
 	return entries, nil
 }
 
+func splitLine(line string) (name, secret string, err error) {
+	if fields := quotedLinePattern.FindStringSubmatch(line); fields != nil {
+		return strings.ReplaceAll(fields[1], `""`, `"`), strings.ReplaceAll(fields[2], `""`, `"`), nil
+	}
+	name, secret, _ = strings.Cut(line, ":")
+	name, secret = strings.TrimSpace(name), strings.TrimSpace(secret)
+	if name == "" || secret == "" || strings.Contains(name, verifierPrefix) || ambiguousLinePattern.MatchString(line) {
+		return "", "", errLineFormat
+	}
+	return name, secret, nil
+}
+
 func parseSecret(secret string) (entry, error) {
 	if md5Pattern.MatchString(secret) {
 		return entry{}, errors.New("an MD5 hash is not supported: use a SCRAM-SHA-256 verifier")
 	}
-	if !strings.HasPrefix(secret, verifierPrefix) {
+	// A verifier with other text before it must not become a password, which every reader of pg_authid would know.
+	if !strings.Contains(secret, verifierPrefix) {
 		return entry{password: secret}, nil
 	}
 	malformed := errors.New("malformed verifier: expected SCRAM-SHA-256$ITERATIONS:SALT$STORED_KEY:SERVER_KEY, as in pg_authid.rolpassword")

@@ -18,6 +18,7 @@ func TestUsersFileAsEditorsSaveIt(t *testing.T) {
 		"UTF-16":          utf16,
 		"CRLF":            strings.ReplaceAll(clean, "\n", "\r\n"),
 		"CR":              strings.ReplaceAll(clean, "\n", "\r"),
+		"PgBouncer":       "; roles\n\"app\" \"a:b c#\"\n\"report\"\t\"é\" \"\"\n",
 		"white space":     "  # roles\n\n app : a:b c# \t\n\treport:é\u00a0",
 	} {
 		entries, err := parseUsersFile([]byte(content))
@@ -37,5 +38,26 @@ func TestInvalidUsersFileNamesTheLineAndNoSecret(t *testing.T) {
 		_, err := parseUsersFile([]byte(content))
 		require.ErrorContains(t, err, expected)
 		require.NotContains(t, err.Error(), "secret")
+	}
+}
+
+const testVerifier = "SCRAM-SHA-256$4096:c2FsdA==$AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=:AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA="
+
+func TestQuotedFieldsOfUsersFileAreLiteral(t *testing.T) {
+	entries, err := parseUsersFile([]byte(`"a ""b"":c" " 'x' "` + "\n" + `"app" "` + testVerifier + `"`))
+	require.NoError(t, err)
+	require.Len(t, entries, 2)
+	require.Equal(t, entry{password: " 'x' "}, entries[`a "b":c`])
+	require.Empty(t, entries["app"].password)
+	require.Equal(t, 4096, entries["app"].verifier.Iters)
+}
+
+func TestUsersFileInAnotherFormatIsRefused(t *testing.T) {
+	for _, line := range []string{
+		"app|" + testVerifier, "app\t" + testVerifier, "app," + testVerifier, "app/" + testVerifier, "app:x:" + testVerifier, `app:"` + testVerifier + `"`,
+		"app secret:1", "app=secret:1", "app: 'secret'", `"app":"secret"`, `"app" ""`, `"app" "secret`, "db.example:5432:app:app:secret", "*:*:*:app:secret",
+	} {
+		_, err := parseUsersFile([]byte("report:x\n" + line))
+		require.ErrorContains(t, err, "line 2: ", line)
 	}
 }

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +15,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/auth"
+	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/wire"
 )
 
@@ -36,13 +39,62 @@ var dialer = net.Dialer{
 
 // endpoint is everything that opening a backend needs.
 type endpoint struct {
-	host, database string
-	user           *auth.User
-	tls            TLSOptions
+	host string
+	cell *routes.Cell
+	user *auth.User
+	// omitsDefaultRole makes the session start in the login's own role.
+	omitsDefaultRole bool
+	// tls overrides the options of cell.
+	tls TLSOptions
 }
 
-// Backend is a server session. Only its current holder may use it.
+// Backend is a server session in a pool. Only its current holder may use it.
 type Backend struct {
+	sessionState
+	// IsProcessChanged means that a client has left state which no reset undoes, so that no other client may get the backend.
+	IsProcessChanged        bool
+	generation              uint64
+	unchanged               unchangedPeriod
+	releasedAt, activatedAt time.Time
+	// cachedOwnerships is nil on a connection that serves no client.
+	cachedOwnerships   *ownershipCache
+	hasPassedFullCheck bool
+	admissionLock      admissionLock
+	handOver           handOver
+	// serverStartTime is in seconds since the epoch.
+	serverStartTime string
+	// quota is that of the tenant whose client holds the backend, or nil.
+	quota    *tenantQuota
+	isPinned bool
+	// isReserved means that the pool opens another backend rather than hand this one over. isSurplus means that its next release closes it.
+	isReserved, isSurplus bool
+	needsDelaySample      bool
+	// checkedProgress is that of the last checkQueue.
+	checkedProgress wire.Progress
+}
+
+// sessionState follows what clients leave on a connection, and whose it is.
+type sessionState struct {
+	connection
+	// RestrictedRole is the role of a transaction without a tenant. It is empty unless the login is a guarded role.
+	RestrictedRole string
+	// settings are those that were last assigned or recorded.
+	settings         *Settings
+	fingerprint      fingerprint
+	tenantAssignment tenantAssignment
+	sequences        sequenceState
+	locks            sessionLocks
+	defined          definedSettings
+	// procedureReleaseSQL is empty, and mayHaveRestrictedRole is false, while no client holds the backend.
+	procedureReleaseSQL   string
+	mayHaveRestrictedRole bool
+	// lease is nil if no client needs the backend's state. previousLease is the one that a hand-over is ending.
+	lease, previousLease *lease
+	needsHandOver        bool
+}
+
+// connection exchanges the router's own messages with a server, and knows the statements that are prepared there.
+type connection struct {
 	*wire.Conn
 	// Status is the transaction status of the last ReadyForQuery.
 	Status byte
@@ -52,42 +104,23 @@ type Backend struct {
 	IsStandby bool
 	// Unnamed is the statement that the server's unnamed statement holds, or nil.
 	Unnamed *Statement
-	// IsProcessChanged means that a client has left state which no reset undoes, so that no other client may get the backend.
-	IsProcessChanged bool
 	// Notifications are the messages that arrived during Query. The holder forwards and clears them.
 	Notifications []byte
-
-	pool                    *Pool
-	host                    string
-	cancel                  pgproto3.CancelRequest
-	generation              uint64
-	prepared                map[string]*Prepared
-	preparedSize            int
-	useCount                uint64
-	releasedAt, activatedAt time.Time
-	// settings are those that were last assigned or recorded.
-	settings    *Settings
-	fingerprint fingerprint
-	// admissions is nil on a connection that serves no client.
-	admissions         *admissionCache
-	hasPassedFullCheck bool
-	tenantAssignment   tenantAssignment
-	sequences          sequenceState
-	dates              dateState
-	defined            definedSettings
-	handOver           handOver
-	// mayHaveProcedureLock is false while no client holds the backend.
-	mayHaveProcedureLock bool
-
-	// share is that of the tenant whose client holds the backend, or nil.
-	share *tenantShare
-	// lease is nil if no client needs the backend's state. previousLease is the one that a hand-over is ending.
-	lease, previousLease *lease
-	needsHandOver        bool
+	pool          *Pool
+	host          string
+	cancel        pgproto3.CancelRequest
+	prepared      map[string]*Prepared
+	preparedSize  int
+	useCount      uint64
+	dates         dateState
 }
 
 func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
-	query := url.Values{"sslmode": {target.tls.Mode}, "application_name": {"cellshift-router"}}
+	query := url.Values{"sslmode": {cmp.Or(target.tls.Mode, target.cell.TLS.Mode, "prefer")}, "application_name": {pg.RouterApplicationName}}
+	// With a mode of its own, the router does not need the cell's file.
+	if target.tls.Mode == "" {
+		target.tls.RootCertificateFile = cmp.Or(target.tls.RootCertificateFile, target.cell.TLS.RootCertificateFile)
+	}
 	if target.tls.RootCertificateFile != "" {
 		query.Set("sslrootcert", target.tls.RootCertificateFile)
 	}
@@ -96,12 +129,16 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	if err != nil {
 		return nil, fmt.Errorf("configure connection to %s: %w", target.host, err)
 	}
-	config.Database, config.DialFunc = target.database, dialBackendSocket
+	config.Database, config.DialFunc = target.cell.Database, dialBackendSocket
 	// PGOPTIONS, PGTZ and PGTARGETSESSIONATTRS of the router's environment must not reach its clients.
 	config.RuntimeParams, config.ValidateConnect = pg.GetKeepaliveSettings(), nil
 	config.RuntimeParams["application_name"] = query.Get("application_name")
 	// An unconfirmed server serves such a session's tenant. openCheckedBackend justifies that before a client gets the backend.
 	config.RuntimeParams["cellshift.checks_routes"] = "on"
+	config.RuntimeParams[fence.RouterDelaySetting] = "on"
+	if target.omitsDefaultRole {
+		config.RuntimeParams["role"] = "none"
+	}
 	// The server then ends a statement whose connection the router has closed.
 	config.RuntimeParams["client_connection_check_interval"] = "500ms"
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -117,11 +154,11 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
-	backend := &Backend{
+	backend := &Backend{sessionState: sessionState{settings: DefaultSettings, connection: connection{
 		Conn: wire.NewConn(hijacked.Conn, maxBackendMessageSize), Status: hijacked.TxStatus, host: target.host,
 		cancel:   pgproto3.CancelRequest{ProcessID: hijacked.PID, SecretKey: hijacked.SecretKey},
-		settings: DefaultSettings, prepared: map[string]*Prepared{},
-	}
+		prepared: map[string]*Prepared{},
+	}}}
 	for name, value := range hijacked.ParameterStatuses {
 		backend.setParameter(name, value)
 	}
@@ -135,75 +172,75 @@ func dialBackendSocket(ctx context.Context, network, address string) (net.Conn, 
 }
 
 // GetGroup returns the group of the backend's pool.
-func (b *Backend) GetGroup() *Group { return b.pool.catalog.group }
+func (c *connection) GetGroup() *Group { return c.pool.catalog.group }
 
 // GetProcessID returns that of the server process.
-func (b *Backend) GetProcessID() uint32 { return b.cancel.ProcessID }
+func (c *connection) GetProcessID() uint32 { return c.cancel.ProcessID }
 
 // CanServe reports whether the backend belongs to server.
 func (b *Backend) CanServe(server *Server) bool { return b.pool == server.Pool }
 
 // RecordParameter applies a ParameterStatus message.
-func (b *Backend) RecordParameter(message wire.Message) {
+func (c *connection) RecordParameter(message wire.Message) {
 	name, rest, _ := wire.CutString(message.GetBody())
 	value, _, _ := wire.CutString(rest)
-	b.setParameter(string(name), string(value))
+	c.setParameter(string(name), string(value))
 }
 
-func (b *Backend) setParameter(name, value string) {
+func (c *connection) setParameter(name, value string) {
 	if name == "in_hot_standby" {
 		// A client must see one primary, whichever server runs its statement.
-		b.IsStandby, value = b.IsStandby || value == "on", "off"
+		c.IsStandby, value = c.IsStandby || value == "on", "off"
 	}
-	b.dates.recordParameter(name)
-	b.Parameters.Set(name, value)
+	c.dates.recordParameter(name)
+	c.Parameters.Set(name, value)
 }
 
 // Query runs the router's own SQL and returns the text of all its rows. No other response may be outstanding.
 // On a busy server, a client's short statement_timeout can cancel any statement, so sql must be safe to repeat.
-func (b *Backend) Query(sql string) ([][]string, error) {
-	rows, err := b.queryOnce(sql)
+func (c *connection) Query(sql string) ([][]string, error) {
+	rows, err := c.queryOnce(sql)
 	for attemptCount := 1; attemptCount < maxQueryAttemptCount && pg.HasCode(err, pgerrcode.QueryCanceled); attemptCount++ {
-		rows, err = b.queryOnce(sql)
+		rows, err = c.queryOnce(sql)
 	}
 	return rows, err
 }
 
-func (b *Backend) queryOnce(sql string) ([][]string, error) {
-	b.Output, b.Unnamed = wire.AppendText(b.Output, wire.Query, sql), nil
-	return b.readUntilReady(nil)
+func (c *connection) queryOnce(sql string) ([][]string, error) {
+	c.Output, c.Unnamed = wire.AppendText(c.Output, wire.Query, sql), nil
+	return c.readUntilReady(nil)
 }
 
 // AbortPipeline ends a sequence of extended messages without committing their implicit transaction.
-func (b *Backend) AbortPipeline() error {
+func (c *connection) AbortPipeline() error {
 	// The syntax error aborts the transaction. A server that is already skipping messages ignores it.
-	b.Output, b.Unnamed = wire.AppendParse(b.Output, "", "the Cellshift router abandoned a transaction", nil), nil
-	if err := b.syncPipeline(); !IsStatementError(err) {
+	c.Output, c.Unnamed = wire.AppendParse(c.Output, "", "the Cellshift router abandoned a transaction", nil), nil
+	if err := c.syncPipeline(); !IsStatementError(err) {
 		return err
 	}
 	return nil
 }
 
-func (b *Backend) syncPipeline() error {
-	b.Output = wire.AppendMessage(b.Output, wire.Sync)
-	_, err := b.readUntilReady(nil)
+func (c *connection) syncPipeline() error {
+	c.Output = wire.AppendMessage(c.Output, wire.Sync)
+	_, err := c.readUntilReady(nil)
 	return err
 }
 
 // startTimeout closes the backend after queryTimeout, unless the result is stopped.
-func (b *Backend) startTimeout() *time.Timer {
-	return time.AfterFunc(queryTimeout, func() { _ = b.Close() })
+func (c *connection) startTimeout() *time.Timer {
+	return time.AfterFunc(queryTimeout, func() { _ = c.Close() })
 }
 
 // readUntilReady also records the signature of described, if that is not nil.
-func (b *Backend) readUntilReady(described *Prepared) (rows [][]string, failure error) {
-	timeout := b.startTimeout()
+func (c *connection) readUntilReady(described *Prepared) (rows [][]string, failure error) {
+	timeout := c.startTimeout()
 	defer timeout.Stop()
-	if err := b.Flush(); err != nil {
+	if err := c.Flush(); err != nil {
 		return nil, err
 	}
 	for {
-		message, err := b.ReadMessage()
+		message, err := c.ReadMessage()
 		if err != nil {
 			return nil, err
 		}
@@ -212,12 +249,12 @@ func (b *Backend) readUntilReady(described *Prepared) (rows [][]string, failure 
 			rows = append(rows, message.DecodeRow())
 		case wire.ParameterDescription, wire.RowDescription, wire.NoData:
 			if described != nil {
-				described.Signature = described.Signature.Extend(message, b.GetGroup().Types.findNumber)
+				described.Signature = described.Signature.Extend(message, c.GetGroup().Types.findNumber)
 			}
 		case wire.ParameterStatus:
-			b.RecordParameter(message)
+			c.RecordParameter(message)
 		case wire.NotificationResponse:
-			b.Notifications = append(b.Notifications, message...)
+			c.Notifications = append(c.Notifications, message...)
 		case wire.ErrorResponse:
 			serverError := wire.DecodeError(message)
 			failure = serverError
@@ -225,15 +262,15 @@ func (b *Backend) readUntilReady(described *Prepared) (rows [][]string, failure 
 				return nil, failure
 			}
 		case wire.ReadyForQuery:
-			b.Status = message[len(message)-1]
+			c.Status = message[len(message)-1]
 			return rows, failure
 		}
 	}
 }
 
 // Cancel asks the server to cancel the running statement, and waits until the server has acted on the request.
-func (b *Backend) Cancel(ctx context.Context) error {
-	conn, err := dialer.DialContext(ctx, "tcp", b.host)
+func (c *connection) Cancel(ctx context.Context) error {
+	conn, err := dialer.DialContext(ctx, "tcp", c.host)
 	if err != nil {
 		return fmt.Errorf("send cancel request: %w", err)
 	}
@@ -241,7 +278,7 @@ func (b *Backend) Cancel(ctx context.Context) error {
 	if err := conn.SetDeadline(time.Now().Add(connectTimeout)); err != nil {
 		return err
 	}
-	if _, err := conn.Write(wire.AppendEncoded(nil, &b.cancel)); err != nil {
+	if _, err := conn.Write(wire.AppendEncoded(nil, &c.cancel)); err != nil {
 		return fmt.Errorf("send cancel request: %w", err)
 	}
 	// The server's only response is to close the connection.
@@ -258,6 +295,8 @@ type Parameters struct {
 	Hash uint64
 	// HasBackslashEscapes means that standard_conforming_strings is off.
 	HasBackslashEscapes bool
+	// ClientEncoding is that entry of Values, which each statement needs.
+	ClientEncoding string
 }
 
 var parameterSeed = maphash.MakeSeed()
@@ -270,8 +309,11 @@ func (p *Parameters) Set(name, value string) {
 	if old, ok := p.Values[name]; ok {
 		p.Hash ^= maphash.Comparable(parameterSeed, [2]string{name, old})
 	}
-	if name == "standard_conforming_strings" {
+	switch name {
+	case "standard_conforming_strings":
 		p.HasBackslashEscapes = value == "off"
+	case "client_encoding":
+		p.ClientEncoding = value
 	}
 	p.Values[name] = value
 	p.Hash ^= maphash.Comparable(parameterSeed, [2]string{name, value})

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -17,10 +18,21 @@ const (
 	loginCheckTimeout = 2 * time.Second
 )
 
+// connector opens and checks the backends of one role on one server.
+type connector struct {
+	ctx         context.Context
+	target      endpoint
+	catalog     *StateCatalog
+	serverStart serverStart
+	login       loginStatus
+}
+
 // loginStatus is the last decision of a server on the login of a pool's role.
 type loginStatus struct {
 	checks singleflight.Group
 	last   atomic.Pointer[loginResult]
+	// isGuardedRole is true if the last new backend has found a restricted role as the default of its login.
+	isGuardedRole atomic.Bool
 }
 
 type loginResult struct {
@@ -36,17 +48,17 @@ func isLoginRefusal(err error) bool {
 }
 
 // logIn opens a backend on the cell's own database, and records the server's decision. Another failure does not lift a refusal.
-func (p *Pool) logIn() (*Backend, error) {
-	backend, err := openBackend(p.ctx, p.target)
+func (c *connector) logIn() (*Backend, error) {
+	backend, err := c.openOwnRoleBackend()
 	if isLoginRefusal(err) {
-		p.login.last.Store(&loginResult{endTime: time.Now(), refusal: err})
-	} else if last := p.login.last.Load(); err == nil || last == nil || last.refusal == nil {
-		p.login.last.Store(&loginResult{endTime: time.Now()})
+		c.login.last.Store(&loginResult{endTime: time.Now(), refusal: err})
+	} else if last := c.login.last.Load(); err == nil || last == nil || last.refusal == nil {
+		c.login.last.Store(&loginResult{endTime: time.Now()})
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := backend.checkIdentity(p.catalog.group.Address); err != nil {
+	if err := backend.checkIdentity(c.catalog.group.Address); err != nil {
 		_ = backend.Close() // The check's error is the cause.
 		return nil, err
 	}

@@ -1,13 +1,11 @@
 package pool
 
 import (
-	"regexp"
 	"slices"
 	"strings"
-)
 
-// dateConstantPattern matches the start of a constant that is a date.
-var dateConstantPattern = regexp.MustCompile(`(?i)'\s*(\d+[-/.]\d+[-/.]\d+|\d{8}\b|today|tomorrow|yesterday|[a-z]{3,9} \d+,? \d{4}|\d+ [a-z]{3,9} \d{4})`)
+	"github.com/cellshift/cellshift/internal/schema/cellcode"
+)
 
 // dateSettings are those under which the server converts such a constant.
 var dateSettings = []string{"timezone", "datestyle"}
@@ -20,7 +18,7 @@ func (s *dateState) recordParameter(name string) {
 }
 
 // mayHoldStaleDates reports whether a hand-over to settings must discard the plans of the cell's functions.
-func (b *Backend) mayHoldStaleDates(code *codeSummary, settings *Settings) bool {
-	return code.hasDateConstant && (b.dates.hasChangedSetting ||
-		slices.ContainsFunc(dateSettings, func(name string) bool { return b.settings.Values[name] != settings.Values[name] }))
+func (s *sessionState) mayHoldStaleDates(code *cellcode.Summary, settings *Settings) bool {
+	return code.HasDateConstant && (s.dates.hasChangedSetting ||
+		slices.ContainsFunc(dateSettings, func(name string) bool { return s.settings.Values[name] != settings.Values[name] }))
 }

@@ -11,12 +11,10 @@ const (
 	demandWindow = 15 * time.Second
 	// longUseWindow is shorter, so that after a stall of the whole cell the priority returns to the routers that are still blocked.
 	longUseWindow = 2 * time.Second
-	// toleratedWaitTime is the sum of short waits per maintenanceInterval that raises no demand. A connection
-	// that moves to another router is a new backend, whose cold caches cost more than those waits.
-	toleratedWaitTime = 50 * time.Millisecond
 	// longUseDuration is the time with one client after which a backend counts as unavailable to
 	// a request that has waited for waitCheckInterval. After pinnedUseDuration, it counts without one.
-	longUseDuration   = 50 * time.Millisecond
+	// It exceeds the transactions of a cell that is only slow, whose routers would otherwise take the spare connections from those that are blocked.
+	longUseDuration   = 500 * time.Millisecond
 	pinnedUseDuration = 5 * time.Second
 )
 
@@ -35,38 +33,43 @@ func (p *peak) advanceWindow(now time.Time, window time.Duration) {
 	}
 }
 
-// recordWait counts the waiters as demand once their waits add up.
-func (p *Pool) recordWait(waiter *Waiter) {
-	if p.waitTime += time.Since(waiter.startTime); p.waitTime >= toleratedWaitTime {
-		p.demand.recordValue(p.activeCount + p.waiterCount)
-	}
+// demandMeter measures the share that a pool needs. The pool's mutex guards it.
+type demandMeter struct {
+	pool *Pool
+	// demand counts concurrent requests, and longUse the backends that one client holds for long.
+	demand, longUse peak
 }
 
-// getShareFor returns the least share at which canAdmit lets one tenant hold backendCount backends.
-func (p *Pool) getShareFor(backendCount int) int {
+// recordDemand counts the waiters for which the pool would open a backend.
+func (m *demandMeter) recordDemand() {
+	m.demand.recordValue(min(m.pool.activeCount+m.pool.waiterCount, m.pool.scaler.getTargetSize()))
+}
+
+// getQuotaFor returns the least share at which canTakeBackend lets one tenant hold backendCount backends.
+func (m *demandMeter) getQuotaFor(backendCount int) int {
 	if backendCount == 0 {
 		return 0
 	}
-	return min((backendCount-1)*p.limits.Size/p.limits.TenantSize+1, p.limits.Size)
+	return min((backendCount-1)*m.pool.limits.Size/m.pool.limits.TenantSize+1, m.pool.limits.Size+m.pool.pinnedCount*m.pool.limits.Size/m.pool.limits.TenantSize)
 }
 
 // measureDemand returns the pool's parts of ConnectionReport.demand and minimum_demand.
-func (p *Pool) measureDemand(now time.Time) (demand, minimumDemand int) {
-	p.demand.advanceWindow(now, demandWindow)
-	p.longUse.advanceWindow(now, longUseWindow)
-	p.demand.recordValue(max(p.activeCount, min(p.waiterCount, 1)))
+func (m *demandMeter) measureDemand(now time.Time) (demand, minimumDemand int) {
+	m.demand.advanceWindow(now, demandWindow)
+	m.longUse.advanceWindow(now, longUseWindow)
+	m.demand.recordValue(max(m.pool.activeCount, min(m.pool.waiterCount, 1)))
 	longCount, threshold := 0, pinnedUseDuration
-	if p.getLongestWait(false) >= waitCheckInterval {
-		p.demand.recordValue(p.activeCount + p.waiterCount)
+	if m.pool.getLongestWait(false) >= waitCheckInterval {
+		m.recordDemand()
 		threshold = longUseDuration
 	}
-	for backend := range p.backends {
-		if backend.share != nil && now.Sub(backend.activatedAt) >= threshold {
+	for backend := range m.pool.backends {
+		if backend.quota != nil && now.Sub(backend.activatedAt) >= threshold {
 			longCount++
 		}
 	}
-	p.longUse.recordValue(longCount)
-	return p.getShareFor(p.demand.getValue()), p.getShareFor(min(p.longUse.getValue()+1, p.demand.getValue()))
+	m.longUse.recordValue(longCount)
+	return m.getQuotaFor(m.demand.getValue()), m.getQuotaFor(min(m.longUse.getValue()+1, m.demand.getValue()))
 }
 
 // addToReport merges the host into the report of its cell.
@@ -75,7 +78,7 @@ func (h *host) addToReport(report *cellshiftv1.ConnectionReport, now time.Time) 
 	defer h.mutex.Unlock()
 	var demand, minimumDemand int
 	for _, p := range h.pools {
-		poolDemand, poolMinimum := p.measureDemand(now)
+		poolDemand, poolMinimum := p.meter.measureDemand(now)
 		demand, minimumDemand = demand+poolDemand, minimumDemand+poolMinimum
 		if !p.isPrimary() {
 			continue
@@ -87,6 +90,6 @@ func (h *host) addToReport(report *cellshiftv1.ConnectionReport, now time.Time) 
 			report.ProcessIds = append(report.ProcessIds, probe.cancel.ProcessID)
 		}
 	}
-	report.Share, report.OpenCount = max(report.GetShare(), int32(h.share)), max(report.GetOpenCount(), int32(h.openCount))
+	report.Share, report.OpenCount = max(report.GetShare(), int32(h.quota)), max(report.GetOpenCount(), int32(h.openCount))
 	report.Demand, report.MinimumDemand = max(report.GetDemand(), int32(demand)), max(report.GetMinimumDemand(), int32(minimumDemand))
 }

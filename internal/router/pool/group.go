@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/router/auth"
 	"github.com/cellshift/cellshift/internal/router/routes"
+	"github.com/cellshift/cellshift/internal/schema/cellcode"
 )
 
 // Group holds one role's connections to the servers of one cell, and follows a promotion.
@@ -21,7 +22,7 @@ type Group struct {
 
 	cancel      context.CancelFunc
 	routes      *routes.Cache
-	shares      *shareClient
+	quotas      *quotaClient
 	codeVersion *atomic.Pointer[codeVersion]
 	servers     []*Server
 	primary     atomic.Pointer[Server]
@@ -54,14 +55,14 @@ type Server struct {
 
 func (m *Manager) newGroup(address *routes.Cell, user *auth.User) *Group {
 	ctx, cancel := context.WithCancel(m.ctx)
-	group := &Group{Address: address, cancel: cancel, routes: m.routes, shares: m.shares, loginParameters: map[string]Parameters{}}
+	group := &Group{Address: address, cancel: cancel, routes: m.routes, quotas: m.quotas, loginParameters: map[string]Parameters{}}
 	group.Types.group, group.Catalog.group, group.Catalog.learned = group, group, &m.SettingNames
-	group.Catalog.code.Store(unknownCode)
+	group.Catalog.code.Store(cellcode.Unknown)
 	for _, host := range address.Hosts {
-		target := endpoint{host: host, database: address.Database, user: user, tls: m.tls}
-		group.servers = append(group.servers, &Server{Pool: newPool(ctx, target, m.limits, &group.Catalog, m.shares.getHost(hostKey{address.Name, host})), group: group})
+		target := endpoint{host: host, cell: address, user: user, tls: m.tls}
+		group.servers = append(group.servers, &Server{Pool: newPool(ctx, target, m.limits, &group.Catalog, m.quotas.getHost(hostKey{address.Name, host})), group: group})
 	}
-	group.codeVersion = m.shares.getCodeVersion(address.Name)
+	group.codeVersion = m.quotas.getCodeVersion(address.Name)
 	group.Catalog.initialVersion = group.codeVersion.Load()
 	if len(group.servers) == 1 {
 		group.primary.Store(group.servers[0])

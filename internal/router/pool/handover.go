@@ -1,32 +1,25 @@
 package pool
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/cellcode"
 )
 
 const (
-	// pinningStateSQL finds all state that cannot be carried. Every hand-over evaluates it. It reads the server's whole lock table.
-	pinningStateSQL = `EXISTS (SELECT pg_catalog.pg_listening_channels())
-		OR EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
-		OR pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.<>) 0 AND cellshift.has_temporary_objects()
-		OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statement() WHERE from_sql)
-		OR ` + advisoryLockSQL
-	advisoryLockSQL = `EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE locktype OPERATOR(pg_catalog.=) 'advisory' AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
-		AND classid OPERATOR(pg_catalog.<>) ` + RouterLockClassSQL + `)`
-
 	// checkPosition is the number of statements of a hand-over up to and including its check.
 	checkPosition = 2
 )
-
-// RouterLockClassSQL is the class of the advisory locks that a router takes, which are no state of its client.
-const RouterLockClassSQL = "'1129533516'::pg_catalog.oid"
 
 // ErrHandOverRefused reports that a backend could not pass to its new client, which should ask for another.
 var ErrHandOverRefused = errors.New("the backend has state of its previous client")
@@ -36,26 +29,47 @@ var (
 
 	beginStatement        = NewInternalStatement("BEGIN ISOLATION LEVEL READ COMMITTED")
 	resetStatement        = NewInternalStatement("RESET ALL")
+	closeCursorsStatement = NewInternalStatement("CLOSE ALL")
 	discardPlansStatement = NewInternalStatement("DISCARD PLANS")
 	commitStatement       = NewInternalStatement("COMMIT")
 )
 
 // newCheckStatement returns a statement that fails if the previous client has left state that it has not
-// recorded. With RiskSettings, its parameter is the expected result of fingerprintSQL.
-func newCheckStatement(risks Risks, fingerprintSQL string) *Statement {
-	condition := pinningStateSQL
-	if risks&RiskSettings != 0 {
-		condition += " OR (" + fingerprintSQL + ") OPERATOR(pg_catalog.<>) $1"
+// recorded. Its first parameter is that of formatPinningCondition. With RiskSettings, the third is the expected result of fingerprintSQL.
+// Otherwise it resets what RESET ALL leaves, and seeds random() with the second, since the server shows no sign of a client's seed.
+func newCheckStatement(risks cellcode.Risks, fingerprintSQL string) *Statement {
+	condition := formatPinningCondition(risks)
+	if risks&cellcode.RiskSettings != 0 {
+		condition += " OR (" + fingerprintSQL + ") OPERATOR(pg_catalog.<>) $3"
 	}
 	// Plain SQL has no RAISE. The cast fails with a message that explains the entry in the server's log.
-	return NewInternalStatement("SELECT (CASE WHEN " + condition + " THEN 'Cellshift: this session stays with its client' ELSE '0' END)::pg_catalog.int4")
+	return newCallStatement("(CASE WHEN "+condition+" THEN 'Cellshift: this session stays with its client' END)::pg_catalog.int4", "pg_catalog.setseed($2)",
+		"pg_catalog.pg_advisory_unlock_all()", "pg_catalog.set_config('session_authorization', NULL, false)", "pg_catalog.set_config('role', NULL, false)")
+}
+
+// newCallStatement evaluates expressions in their order, and returns no row.
+func newCallStatement(expressions ...string) *Statement {
+	return NewInternalStatement("SELECT WHERE pg_catalog.num_nulls(" + strings.Join(expressions, ", ") + ") IS NULL")
+}
+
+// newSeed returns a float8 in binary format. setseed distinguishes the multiples of 2^-52 between -1 and 1, and each is equally likely.
+func newSeed() []byte {
+	seed := make([]byte, 8)
+	_, _ = rand.Read(seed) // It never fails.
+	binary.BigEndian.PutUint64(seed, math.Float64bits(float64(int64(binary.BigEndian.Uint64(seed))>>11)/(1<<52)))
+	return seed
 }
 
 // handOver is the progress of the statements that pass a backend to another client.
 type handOver struct {
 	statementCount, completedCount int
+	// versionPosition is zero, or the number of statements before schemaVersionStatement, which was queued when parseCount was versionCount.
+	versionPosition int
+	versionCount    uint64
 	// parsed are the statements that the backend lacks if the hand-over fails.
 	parsed []*Statement
+	// previousLocks is what the backend still has if the check fails.
+	previousLocks sessionLocks
 	// The backend has these if the hand-over succeeds.
 	settings        *Settings
 	nextFingerprint fingerprint
@@ -69,7 +83,7 @@ func (b *Backend) NeedsHandOver() bool { return b.needsHandOver }
 // hand-over fails, and their own failure cannot undo it. After ErrHandOverRefused, the caller no longer holds the backend.
 func (b *Backend) AppendHandOver(settings *Settings) error {
 	checks := b.pool.catalog.getChecks()
-	var risks Risks
+	var risks cellcode.Risks
 	if b.previousLease != nil {
 		// The previous client changes this field only while its lease is active.
 		risks = b.previousLease.risks
@@ -82,30 +96,45 @@ func (b *Backend) AppendHandOver(settings *Settings) error {
 		}
 		return ErrHandOverRefused
 	}
-	arguments := noArguments
-	if risks&RiskSettings != 0 {
+	values := [][]byte{binary.BigEndian.AppendUint64(nil, uint64(b.locks.getVersion())), newSeed()}
+	if risks&cellcode.RiskSettings != 0 {
 		if !b.fingerprint.isCurrent(checks, b.settings) {
 			b.returnToPreviousClient()
 			return ErrHandOverRefused
 		}
-		arguments = wire.AppendBinaryArguments(nil, b.fingerprint.value)
+		values = append(values, b.fingerprint.value)
 	}
 	handOverCount.Inc()
-	b.handOver = handOver{parsed: b.handOver.parsed[:0]}
+	checkedRisks := risks
+	if b.locks.getVersion() == int64(cellcode.UnknownVersion) {
+		checkedRisks |= cellcode.RiskStatementOrCursor
+	}
+	// The new client records its statements before the result of the check arrives.
+	b.handOver, b.locks = handOver{parsed: b.handOver.parsed[:0], previousLocks: b.locks}, sessionLocks{}
 	b.appendStep(beginStatement, noArguments)
-	b.appendStep(checks.statements[risks], arguments)
+	b.appendStep(checks.statements[checkedRisks], wire.AppendBinaryArguments(nil, values...))
 	if risks != 0 {
 		// The previous client's next request waits for this result, and must not wait for the new client's statement.
 		b.Output = wire.AppendMessage(b.Output, wire.Flush)
 	}
 	b.appendStep(resetStatement, noArguments)
+	if checkedRisks&cellcode.RiskStatementOrCursor == 0 {
+		// The search for a cursor costs four times as much. A client whose cursor is closed gets an error from its next FETCH.
+		b.appendStep(closeCursorsStatement, noArguments)
+	}
 	if !b.sequences.mayKeep {
 		b.appendStep(discardSequencesStatement, noArguments)
 	}
-	if checks.code.plansHoldSettings || b.mayHoldStaleDates(checks.code, settings) {
+	if checks.code.PlansHoldSettings || b.mayHoldStaleDates(checks.code, settings) {
 		b.appendStep(discardPlansStatement, noArguments)
 	}
-	b.appendStep(settings.assignment, settings.arguments)
+	if b.needsSchemaVersion() {
+		b.handOver.versionPosition, b.handOver.versionCount = b.handOver.statementCount, parseCount.Load()
+		b.appendStep(schemaVersionStatement, noArguments)
+	}
+	if settings.assignment != nil {
+		b.appendStep(settings.assignment, settings.arguments)
+	}
 	if checks.fingerprint != nil && !b.fingerprint.isCurrent(checks, settings) && !settings.hasShortTimeout.Load() {
 		b.appendStep(checks.fingerprint, noArguments)
 		b.handOver.nextFingerprint = fingerprint{checks: checks, settings: settings}
@@ -140,9 +169,9 @@ func (b *Backend) ReadHandOver() error {
 				b.endPreviousLease()
 			}
 		case wire.DataRow:
-			if progress.nextFingerprint.checks != nil {
-				// The fingerprint's row is the last.
-				value, _, _ := wire.CutValue(message.GetBody()[2:])
+			if value, _, _ := wire.CutValue(message.GetBody()[2:]); progress.completedCount == progress.versionPosition {
+				b.unchanged.recordVersion(value, progress.versionCount)
+			} else {
 				progress.nextFingerprint.value = append([]byte(nil), value...)
 			}
 		case wire.ParameterStatus:
@@ -156,7 +185,7 @@ func (b *Backend) ReadHandOver() error {
 	if progress.nextFingerprint.checks != nil {
 		b.fingerprint = progress.nextFingerprint
 	}
-	b.defined.clientNames = b.lease.client.getDefinedNames()
+	b.defined.recordClient(b.lease.client, progress.settings)
 	b.sequences.isInherited, b.dates = b.sequences.mayKeep, dateState{}
 	b.settings, b.Notifications, b.needsHandOver, b.tenantAssignment = progress.settings, nil, false, tenantAssignment{}
 	return nil
@@ -184,6 +213,9 @@ func (b *Backend) AbortHandOver(cause error, hasSentSync bool) error {
 		}
 		return cause
 	}
+	// The check can have found a lock, so the next one must not rest on another read.
+	b.locks = b.handOver.previousLocks
+	b.locks.idleXmax = 0
 	for _, statement := range b.handOver.parsed {
 		b.ForgetPrepared(statement.Name)
 	}
@@ -214,11 +246,12 @@ func (b *Backend) returnToPreviousClient() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	defer p.serveWaiters()
-	p.deactivateBackend(b)
+	p.deactivateBackend(b, time.Now())
 	if b.lease == nil {
 		p.closeBackend(b)
 		return false
 	}
+	b.lease.hasFailedCheck = true
 	p.recallLease(b.lease)
 	return true
 }
@@ -247,27 +280,23 @@ func (b *Backend) RunHandOver(settings *Settings) error {
 	return err
 }
 
-// newAssignment returns the step that resets what RESET ALL leaves, and assigns count settings from pairs of parameters.
-func newAssignment(count int) *Statement {
-	var sql strings.Builder
-	sql.WriteString(`SELECT pg_catalog.num_nulls(ARRAY[pg_catalog.pg_advisory_unlock_all()::pg_catalog.text,
-		pg_catalog.set_config('session_authorization', NULL, false), pg_catalog.set_config('role', NULL, false)`)
-	for index := range count {
-		fmt.Fprintf(&sql, ", pg_catalog.set_config(pg_catalog.convert_from($%d, 'UTF8'), pg_catalog.convert_from($%d, %s), false)", 2*index+1, 2*index+2, valueEncodingSQL)
-	}
-	return NewInternalStatement(sql.String() + "])")
+// assignmentForm describes the parameters of a statement of newAssignment.
+type assignmentForm struct {
+	settingCount int
+	// isASCII means that no name or value depends on the client's encoding.
+	isASCII bool
 }
 
-// HasPinningState reports whether an idle backend holds state that cannot be rebuilt on another.
-func (b *Backend) HasPinningState() (bool, error) { return b.evaluateCondition(pinningStateSQL) }
-
-// HasSessionLock reports whether an idle backend holds an advisory lock.
-func (b *Backend) HasSessionLock() (bool, error) { return b.evaluateCondition(advisoryLockSQL) }
-
-func (b *Backend) evaluateCondition(condition string) (bool, error) {
-	rows, err := b.Query("SET LOCAL statement_timeout = 0; SELECT " + condition)
-	if err != nil {
-		return false, fmt.Errorf("read session state: %w", err)
+// newAssignment returns the step that assigns settings from pairs of parameters.
+func newAssignment(form assignmentForm) *Statement {
+	template := "pg_catalog.set_config($%d, $%d, false)"
+	if !form.isASCII {
+		template = "pg_catalog.set_config(pg_catalog.convert_from($%d, 'UTF8'), pg_catalog.convert_from($%d, " + valueEncodingSQL + "), false)"
 	}
-	return rows[0][0] == "t", nil
+	var calls []string
+	for index := range form.settingCount {
+		calls = append(calls, fmt.Sprintf(template, 2*index+1, 2*index+2))
+	}
+	// A function takes at most 100 arguments.
+	return newCallStatement("ARRAY[" + strings.Join(calls, ", ") + "]")
 }

@@ -5,11 +5,15 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cellshift/cellshift/internal/util/backoff"
 )
 
 const (
 	// waitCheckInterval is how long a request waits for a full host before the router asks for a larger share.
 	waitCheckInterval = 10 * time.Millisecond
+	// maxWaitCheckInterval is reached while requests wait at every check, by when the coordinator knows the demand.
+	maxWaitCheckInterval = 160 * time.Millisecond
 	// roleSwitchDelay is how long a request waits before a backend that another role uses is closed for it.
 	roleSwitchDelay = 30 * time.Millisecond
 	// roleTimeSlice is how much longer than another role's requests it waits if both have too few backends.
@@ -19,17 +23,20 @@ const (
 // host keeps the connections of all roles to one server of a cell within the router's share.
 type host struct {
 	createTime time.Time
-	// requestShare makes the router report its demand. It does not block.
-	requestShare func()
-	role         sharedRole
+	// requestQuota makes the router report its demand. It does not block.
+	requestQuota   func()
+	getRouterCount func() int
+	role           sharedRole
 
 	// mutex also guards the pools.
 	mutex sync.Mutex
 	pools []*Pool
-	share int
+	quota int
 	// openCount counts the pools' backends, probes and dials. It exceeds share only until enough backends are released.
 	openCount        int
 	isCheckScheduled bool
+	// failedCheckCount counts the consecutive checks that have found a request waiting.
+	failedCheckCount int
 }
 
 func (h *host) addPool(p *Pool) {
@@ -44,10 +51,10 @@ func (h *host) removePool(p *Pool) {
 	h.pools = slices.DeleteFunc(h.pools, func(other *Pool) bool { return other == p })
 }
 
-func (h *host) setShare(share int) {
+func (h *host) setQuota(quota int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.share = share
+	h.quota = quota
 	h.servePools()
 }
 
@@ -65,29 +72,32 @@ func (h *host) scheduleCheck() {
 		return
 	}
 	h.isCheckScheduled = true
-	if h.share == 0 {
-		h.requestShare()
+	if h.quota == 0 {
+		h.requestQuota()
 	}
-	time.AfterFunc(waitCheckInterval, func() {
+	time.AfterFunc(backoff.GetDelay(waitCheckInterval, maxWaitCheckInterval, h.failedCheckCount), func() {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
+		if slices.ContainsFunc(h.pools, func(p *Pool) bool { return p.getLongestWait(false) >= waitCheckInterval }) {
+			h.failedCheckCount++
+			h.requestQuota()
+		} else {
+			h.failedCheckCount = 0
+		}
 		h.isCheckScheduled = false
 		h.servePools()
-		if slices.ContainsFunc(h.pools, func(p *Pool) bool { return p.getLongestWait(false) >= waitCheckInterval }) {
-			h.requestShare()
-		}
 	})
 }
 
 // reclaimBackends closes idle connections that exceed the share, or that another pool needs more.
 func (h *host) reclaimBackends() {
-	for h.openCount > h.share {
+	for h.openCount > h.quota {
 		if !h.closeOneIdle(func(*Pool) bool { return true }) {
 			return
 		}
 	}
 	for _, recipient := range h.pools {
-		if h.openCount == h.share && recipient.needsBackend() && h.closeOneIdle(func(donor *Pool) bool { return donor.yieldsTo(recipient) }) {
+		if h.openCount == h.quota && recipient.needsBackend() && h.closeOneIdle(func(donor *Pool) bool { return donor.yieldsTo(recipient) }) {
 			recipient.startDials()
 		}
 	}
@@ -128,7 +138,7 @@ func (p *Pool) yieldsTo(recipient *Pool) bool {
 	if p == recipient {
 		return false
 	}
-	if len(p.backends) > p.demand.getValue() {
+	if len(p.backends) > p.meter.demand.getValue() {
 		return true
 	}
 	wait, ownWait := recipient.getLongestWait(true), p.getLongestWait(true)

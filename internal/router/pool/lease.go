@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/schema/cellcode"
 )
 
 // settleTimeout bounds the wait for another client's check of a backend.
@@ -19,6 +20,8 @@ type Client struct {
 	lease        *lease
 	isRecalled   atomic.Bool
 	hasLostState atomic.Bool
+	// needsOwnBackend reserves each backend that the client releases. It belongs to the session's goroutine.
+	needsOwnBackend bool
 	// definedNames are custom settings that the client is known to have assigned at some time. It is nil before getDefinedNames.
 	definedNames *SettingNames
 }
@@ -46,7 +49,9 @@ type lease struct {
 	// isUsed means that a statement has run since the client last recorded the backend's state.
 	isUsed bool
 	// risks are those of the catalog since then.
-	risks Risks
+	risks cellcode.Risks
+	// hasFailedCheck means that a hand-over has returned the backend to the client.
+	hasFailedCheck bool
 	// stateChanged is not nil while the client waits in Settle.
 	stateChanged chan struct{}
 	// waiter is the client's last queued request.
@@ -84,6 +89,7 @@ func (c *Client) Settle(next *Pool) *Backend {
 			p.recallLease(own)
 		} else {
 			backend.lease, p.unleased = nil, append(p.unleased, backend)
+			backend.setReserved(false)
 			own.setState(leaseEnded)
 			p.serveWaiters()
 		}
@@ -91,6 +97,7 @@ func (c *Client) Settle(next *Pool) *Backend {
 	switch own.state {
 	case leaseRecalled:
 		c.isRecalled.Store(false)
+		c.needsOwnBackend = c.needsOwnBackend || own.hasFailedCheck
 		own.setState(leaseActive)
 		return backend
 	case leaseIdle:
@@ -129,7 +136,7 @@ func (l *lease) setState(state leaseState) {
 }
 
 // getRisks returns the kinds of state that the backend can have without the client's knowledge.
-func (l *lease) getRisks() Risks {
+func (l *lease) getRisks() cellcode.Risks {
 	if !l.isUsed {
 		return 0
 	}
@@ -138,7 +145,9 @@ func (l *lease) getRisks() Risks {
 
 func (l *lease) recordUse(isRecorded bool) {
 	l.isUsed = !isRecorded
-	l.risks = l.getRisks()
+	if l.risks = l.getRisks(); l.isUsed && l.backend.locks.isPossible {
+		l.risks |= cellcode.RiskSessionLock
+	}
 }
 
 // revoke ends a lease whose backend is closed or reset without a check.
@@ -157,7 +166,7 @@ func (c *Client) reportLostState() {
 // recallLease reserves a backend that no client holds for the client of its lease.
 func (p *Pool) recallLease(own *lease) {
 	recallCount.Inc()
-	p.activateBackend(own.backend, p.getShare(own.tenant))
+	p.activateBackend(own.backend, p.getQuota(own.tenant))
 	own.setState(leaseRecalled)
 	own.client.isRecalled.Store(true)
 	own.client.Interrupt()
@@ -180,6 +189,7 @@ func (b *Backend) grantLease(request Request) {
 		previous.state, previous.risks = leaseChecking, previous.getRisks()
 	}
 	b.previousLease, b.needsHandOver = b.lease, true
+	b.setReserved(false)
 	b.lease = &lease{client: request.Client, backend: b, tenant: request.Tenant}
 	request.Client.lease = b.lease
 }

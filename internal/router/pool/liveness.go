@@ -9,7 +9,7 @@ import (
 )
 
 // GetHost returns the address of the backend's server. Any goroutine may call it.
-func (b *Backend) GetHost() string { return b.host }
+func (c *connection) GetHost() string { return c.host }
 
 // IsServerSilent reports that the server at host has not reacted to a new connection within timeout. PostgreSQL closes one that
 // ends before its first byte without a log entry, a login or a connection slot. A refused connection is a reaction.

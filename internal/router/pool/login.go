@@ -21,7 +21,7 @@ func (m *Manager) CheckLogin(ctx context.Context, address *routes.Cell, user *au
 	results := make(chan error, len(address.Hosts))
 	for _, host := range address.Hosts {
 		go func() {
-			results <- logInToPrimary(ctx, endpoint{host: host, database: address.Database, user: user, tls: m.tls})
+			results <- logInToPrimary(ctx, endpoint{host: host, cell: address, user: user, tls: m.tls})
 		}()
 	}
 	failure := fmt.Errorf("no host is a primary: %w", ErrUnavailable)

@@ -2,7 +2,6 @@ package pool
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 
@@ -33,11 +32,8 @@ var (
 	})
 )
 
-// TLSOptions configure connections to cells, with libpq's meanings.
-type TLSOptions struct {
-	Mode                string
-	RootCertificateFile string
-}
+// TLSOptions configure connections to cells. An empty field takes the cell's value.
+type TLSOptions = routes.TLSOptions
 
 type groupKey struct {
 	address *routes.Cell
@@ -47,14 +43,14 @@ type groupKey struct {
 // Manager creates groups on demand, and closes those of cells whose address is obsolete.
 type Manager struct {
 	SettingNames SettingNames
-	// NullableSettingNames are the results of sqlscan.ListNullableSettings for the clients' statements.
+	// NullableSettingNames are the names of sqlscan.FindNullableSettings for the clients' statements.
 	NullableSettingNames SettingNames
 
 	ctx    context.Context
 	routes *routes.Cache
 	limits Limits
 	tls    TLSOptions
-	shares *shareClient
+	quotas *quotaClient
 	// tieBreaks has the tieBreakKey of each running query of BreakTie.
 	tieBreaks sync.Map
 
@@ -64,7 +60,7 @@ type Manager struct {
 
 // NewManager returns a manager whose connections end with ctx. The caller must call Run.
 func NewManager(ctx context.Context, cache *routes.Cache, limits Limits, tls TLSOptions) *Manager {
-	return &Manager{ctx: ctx, routes: cache, limits: limits, tls: tls, shares: newShareClient(), groups: map[groupKey]*Group{}}
+	return &Manager{ctx: ctx, routes: cache, limits: limits, tls: tls, quotas: newQuotaClient(), groups: map[groupKey]*Group{}}
 }
 
 // GetGroup returns the connections of user to the cell at address.
@@ -88,9 +84,10 @@ func (m *Manager) GetGroup(address *routes.Cell, user *auth.User) *Group {
 func (m *Manager) Run(coordinator cellshiftv1connect.RouteServiceClient, name string) {
 	var maintenance sync.WaitGroup
 	maintenance.Go(m.runMaintenance)
-	returnShares := m.shares.renewShares(m.ctx, coordinator, name, m.routes.IsCurrent)
+	maintenance.Go(m.restoreGuards)
+	returnQuotas := m.quotas.renewQuotas(m.ctx, coordinator, name, m.routes.IsCurrent)
 	maintenance.Wait()
-	returnShares()
+	returnQuotas()
 }
 
 func (m *Manager) runMaintenance() {
@@ -107,14 +104,14 @@ func (m *Manager) runMaintenance() {
 func (m *Manager) closeUnused() {
 	var obsolete []groupKey
 	timeout := idleTimeout
-	if !m.shares.isConnected() {
+	if !m.quotas.isConnected() {
 		// The backends show the coordinator that the router is alive, and still has its shares.
-		timeout = math.MaxInt64
+		timeout = noIdleTimeout
 	}
 	m.mutex.RLock()
 	for key, group := range m.groups {
 		if m.routes.GetCell(key.address.Name) == key.address {
-			group.closeIdle(timeout)
+			group.Catalog.followCoordinator(group.closeIdle(timeout) > 0)
 		} else if group.closeIdle(0) == 0 {
 			group.closeServers()
 			obsolete = append(obsolete, key)
@@ -130,5 +127,5 @@ func (m *Manager) closeUnused() {
 	for key := range m.groups {
 		usedCells[key.address.Name] = true
 	}
-	m.shares.removeCells(func(cell domain.CellName) bool { return !usedCells[cell] && m.routes.GetCell(cell) == nil })
+	m.quotas.removeCells(func(cell domain.CellName) bool { return !usedCells[cell] && m.routes.GetCell(cell) == nil })
 }

@@ -1,10 +1,9 @@
-// Package pool owns a router's connections to cells: a pool per server and role, the leases that keep
-// clients apart, the choice of the primary, and the barriers that make reads from a standby consistent.
 package pool
 
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,14 +14,17 @@ import (
 
 const (
 	maxDialCount = 16
-	redialDelay  = 50 * time.Millisecond
 	// livenessCheckAge is the idle time after which a backend's socket is checked before use.
 	livenessCheckAge = 10 * time.Millisecond
-	// affinityTimeout is the idle time after which a client's backend is handed over although the pool could open another.
+	// affinityTimeout is the idle time after which a client's backend is handed over although it is reserved, or the pool is below its base size.
 	affinityTimeout = 10 * time.Second
+	// requestGap is the time within which a client that runs several queries in a row usually sends the next.
+	requestGap = time.Millisecond
 	// recallAge is the idle time after which a client records the state of its backend, so that the loss of the backend is harmless.
 	recallAge   = 5 * time.Second
 	idleTimeout = time.Minute
+	// noIdleTimeout makes closeIdle keep every usable backend.
+	noIdleTimeout time.Duration = math.MaxInt64
 )
 
 // ErrUnavailable reports that a server cannot serve in the requested role now.
@@ -30,34 +32,30 @@ var ErrUnavailable = errors.New("server is unavailable")
 
 // Pool holds the backends of one role on one server.
 type Pool struct {
-	ctx         context.Context
-	target      endpoint
-	limits      Limits
-	catalog     *StateCatalog
-	serverStart serverStart
-	host        *host
-	login       loginStatus
+	connector
+	limits Limits
+	host   *host
 	// loginNames are custom settings that a new backend is known to have.
 	loginNames SettingNames
 	// hasDialed is set by each attempt to open a backend.
 	hasDialed atomic.Bool
+	// isRecordingBackends is set while restoreGuards runs.
+	isRecordingBackends atomic.Bool
 
 	// mutex is that of host.
 	mutex    *sync.Mutex
 	backends map[*Backend]struct{}
-	// probes are the connections for the router's own queries. The value is true for an idle one.
-	probes map[*Backend]bool
+	prober
 	// unleased and leased are the idle backends. The most recently used is last.
 	unleased, leased []*Backend
-	activeCount      int
-	shares           map[domain.TenantKey]*tenantShare
-	// waitingShares are served in rotation.
-	waitingShares []*tenantShare
+	// activeCount includes pinnedCount. No backend is both pinned and reserved.
+	activeCount, pinnedCount, reservedCount int
+	quotas                                  map[domain.TenantKey]*tenantQuota
+	// waitingQuotas are served in rotation.
+	waitingQuotas []*tenantQuota
 	waiterCount   int
-	// waitTime is the sum of the waits that have ended since the last closeIdle.
-	waitTime time.Duration
-	// demand counts concurrent requests, and longUse the backends that one client holds for long.
-	demand, longUse peak
+	scaler        scaler
+	meter         demandMeter
 	// generation increases when the defaults of a new session change.
 	generation    uint64
 	dialCount     int
@@ -66,12 +64,15 @@ type Pool struct {
 	hasDialFailed bool
 }
 
-// Limits bound a pool.
+// Limits bound a pool. They omit pinned backends while the router has a share.
 type Limits struct {
 	// Size is the most backends that the pool opens, if the router's share allows them.
 	Size int
 	// TenantSize is the most that one tenant holds at a time. The limit falls in proportion as other tenants use the pool.
 	TenantSize int
+	// MinimumSize raises the number of backends that the pool opens without a queue. With the value of Size, each client keeps a backend and saves
+	// the hand-overs. That suits a schema of few tables; with hundreds, the backends' cold caches cost more: see journal/pool-size.md.
+	MinimumSize int
 }
 
 // Request asks for a backend.
@@ -84,16 +85,17 @@ type Request struct {
 
 func newPool(ctx context.Context, target endpoint, limits Limits, catalog *StateCatalog, server *host) *Pool {
 	p := &Pool{
-		ctx: ctx, target: target, limits: limits, catalog: catalog, host: server, mutex: &server.mutex,
-		backends: map[*Backend]struct{}{}, probes: map[*Backend]bool{}, shares: map[domain.TenantKey]*tenantShare{},
+		connector: connector{ctx: ctx, target: target, catalog: catalog}, limits: limits, host: server, mutex: &server.mutex,
+		backends: map[*Backend]struct{}{}, quotas: map[domain.TenantKey]*tenantQuota{},
 	}
+	p.prober, p.scaler.pool, p.meter.pool = prober{pool: p, probes: map[*Backend]bool{}}, p, p
 	server.addPool(p)
 	return p
 }
 
 // isFull reports that the pool can open no further backend.
 func (p *Pool) isFull() bool {
-	return len(p.backends) >= p.limits.Size || p.host.openCount >= p.host.share
+	return len(p.backends) >= p.getSize() || p.host.openCount >= p.host.quota
 }
 
 // Acquire returns the client's own backend, or another that needs a hand-over, or a waiter that the caller
@@ -109,7 +111,7 @@ func (p *Pool) Acquire(request Request) (*Backend, *Waiter) {
 		}
 		// The input is the end of the connection, or a notification for the backend's client.
 		p.mutex.Lock()
-		p.deactivateBackend(backend)
+		p.deactivateBackend(backend, time.Now())
 		p.retireBackend(backend)
 		p.serveWaiters()
 		p.mutex.Unlock()
@@ -122,17 +124,17 @@ func (p *Pool) takeIdle(request Request) (*Backend, *Waiter) {
 	if !request.Client.isSettled() {
 		return nil, nil
 	}
-	share := p.getShare(request.Tenant)
-	if p.canAdmit(share) {
-		if backend := p.assignBackend(request, share); backend != nil {
+	quota := p.getQuota(request.Tenant)
+	if p.canTakeBackend(quota) {
+		if backend := p.assignBackend(request, quota); backend != nil {
 			return backend, nil
 		}
 	}
-	return nil, p.addWaiter(request, share)
+	return nil, p.addWaiter(request, quota)
 }
 
-// assignBackend prefers the client's own backend, then one without a client, and then the least recently used.
-func (p *Pool) assignBackend(request Request, share *tenantShare) *Backend {
+// assignBackend prefers the client's own backend, then one without a client, and then another client's.
+func (p *Pool) assignBackend(request Request, quota *tenantQuota) *Backend {
 	var backend *Backend
 	own := request.Client.lease
 	switch {
@@ -140,15 +142,47 @@ func (p *Pool) assignBackend(request Request, share *tenantShare) *Backend {
 		backend = own.backend
 	case len(p.unleased) > 0:
 		backend = p.unleased[len(p.unleased)-1]
-	case len(p.leased) > 0 && (p.isFull() || request.IsUrgent || p.hasDialFailed || time.Since(p.leased[0].releasedAt) > affinityTimeout):
-		backend = p.leased[0]
 	default:
-		return nil
+		if backend = p.findLeased(request.IsUrgent); backend == nil {
+			return nil
+		}
 	}
 	p.removeIdle(backend)
-	p.activateBackend(backend, share)
+	p.activateBackend(backend, quota)
 	backend.grantLease(request)
+	if request.IsUrgent && request.Tenant != internalTenant {
+		p.scaler.sizer.backlogTime = backend.activatedAt
+	}
 	return backend
+}
+
+// findLeased returns nil if the request should wait for a new backend instead of taking another client's.
+func (p *Pool) findLeased(isUrgent bool) *Backend {
+	if len(p.leased) == 0 {
+		return nil
+	}
+	cannotDial := isUrgent || p.isFull() || p.hasDialFailed
+	if cannotDial || p.countSharedBackends() >= p.scaler.getBaseSize() {
+		if backend := selectShared(p.leased); backend != nil {
+			return backend
+		}
+	}
+	if cannotDial || time.Since(p.leased[0].releasedAt) > affinityTimeout {
+		return p.leased[0]
+	}
+	return nil
+}
+
+// selectShared returns the warmest of idle, so that the others stay with their clients and need only those clients' plans.
+// It prefers one whose client is not between two consecutive requests. idle starts with the least recently used.
+func selectShared(idle []*Backend) (selected *Backend) {
+	limit := time.Now().Add(-requestGap)
+	for _, backend := range idle {
+		if !backend.isReserved && (selected == nil || backend.useCount > selected.useCount && backend.releasedAt.Before(limit)) {
+			selected = backend
+		}
+	}
+	return selected
 }
 
 func (p *Pool) removeIdle(backend *Backend) {
@@ -173,6 +207,8 @@ func (b *Backend) Release(isRecorded bool) {
 	defer p.mutex.Unlock()
 	if !b.needsHandOver {
 		b.lease.recordUse(isRecorded)
+		b.setPinned(false)
+		b.setReserved(b.needsReservation())
 	}
 	p.releaseBackend(b)
 }
@@ -184,16 +220,17 @@ func (b *Backend) Relinquish() {
 	defer p.mutex.Unlock()
 	b.lease.setState(leaseEnded)
 	b.lease, b.releasedAt = nil, time.Now()
+	b.setReserved(false)
 	p.releaseBackend(b)
 }
 
 func (p *Pool) releaseBackend(backend *Backend) {
-	p.deactivateBackend(backend)
+	p.deactivateBackend(backend, backend.releasedAt)
 	_, isOpen := p.backends[backend]
 	switch {
 	case !isOpen:
 		p.closeBackend(backend)
-	case backend.generation != p.generation:
+	case backend.generation != p.generation || backend.isSurplus:
 		p.retireBackend(backend)
 	case backend.lease == nil:
 		p.unleased = append(p.unleased, backend)
@@ -201,7 +238,7 @@ func (p *Pool) releaseBackend(backend *Backend) {
 		backend.lease.setState(leaseIdle)
 		p.leased = append(p.leased, backend)
 	}
-	if p.host.openCount > p.host.share || p.host.isCheckScheduled {
+	if p.host.openCount > p.host.quota || p.host.isCheckScheduled {
 		p.host.reclaimBackends()
 	}
 	p.serveWaiters()
@@ -212,7 +249,7 @@ func (b *Backend) Discard() {
 	p := b.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.deactivateBackend(b)
+	p.deactivateBackend(b, time.Now())
 	p.closeBackend(b)
 	p.serveWaiters()
 }
@@ -228,10 +265,11 @@ func (p *Pool) retireBackend(backend *Backend) {
 
 // closeBackend also ends the lease of a backend that no client holds.
 func (p *Pool) closeBackend(backend *Backend) {
-	if backend.share == nil && backend.lease != nil {
+	if backend.quota == nil && backend.lease != nil {
 		backend.lease.revoke()
 		backend.lease = nil
 	}
+	backend.setReserved(false)
 	if _, isOpen := p.backends[backend]; isOpen {
 		delete(p.backends, backend)
 		backendCount.Dec()
@@ -248,30 +286,40 @@ func (p *Pool) closeConnection(backend *Backend) {
 // countMissingBackends counts the waiters that could use a new backend, or what minimumSize lacks.
 func (p *Pool) countMissingBackends() int {
 	count := 0
-	for _, share := range p.waitingShares {
-		if p.canAdmit(share) {
-			count += min(len(share.waiters), p.limits.TenantSize-share.activeCount)
+	for _, quota := range p.waitingQuotas {
+		if p.canTakeBackend(quota) {
+			count += min(len(quota.waiters), p.limits.TenantSize+p.countExempt(quota.pinnedCount)-quota.activeCount)
 		}
 	}
-	return min(max(count, p.minimumSize-len(p.backends)), p.limits.Size-len(p.backends))
+	return min(max(min(len(p.backends)+count, p.scaler.getTargetSize()), p.minimumSize), p.getSize()) - len(p.backends)
 }
 
 // startDials opens the missing backends for which the host has room.
 func (p *Pool) startDials() {
 	h := p.host
-	if !p.isDelayed && h.openCount < h.share {
-		for count := min(p.countMissingBackends(), maxDialCount); p.dialCount < count && h.openCount < h.share; p.dialCount++ {
+	if !p.isDelayed && h.openCount < h.quota {
+		limit := maxDialCount
+		if p.hasDialFailed {
+			limit = 1
+		}
+		for count := min(p.countMissingBackends(), limit); p.dialCount < count && h.openCount < h.quota; p.dialCount++ {
 			h.openCount++
 			go p.dialBackend(p.generation)
 		}
 	}
-	if p.waiterCount > 0 && (h.openCount >= h.share || h.share < p.limits.Size) {
+	if p.waiterCount > 0 && (h.openCount >= h.quota || h.quota < p.getSize()) {
 		h.scheduleCheck()
 	}
 }
 
 func (p *Pool) dialBackend(generation uint64) {
 	backend, err := p.openCheckedBackend()
+	var roundTrip time.Duration
+	if err == nil {
+		if roundTrip, err = backend.measureRoundTrip(); err != nil {
+			_ = backend.Close() // err is the cause.
+		}
+	}
 	p.hasDialed.Store(true)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -283,6 +331,7 @@ func (p *Pool) dialBackend(generation uint64) {
 	}
 	backend.pool, backend.releasedAt, backend.generation = p, time.Now(), generation
 	p.backends[backend] = struct{}{}
+	p.scaler.sizer.delay.recordBaseline(backend.releasedAt, roundTrip)
 	backendCount.Inc()
 	switch {
 	case p.ctx.Err() != nil:
@@ -308,7 +357,7 @@ func (p *Pool) handleDialFailure(err error) {
 	}
 	if !p.isDelayed {
 		p.isDelayed = true
-		time.AfterFunc(redialDelay, func() {
+		time.AfterFunc(redialRate.getRandomInterval(p.host.getRouterCount()), func() {
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
 			p.isDelayed = false
@@ -352,16 +401,21 @@ func (p *Pool) closeIdle(timeout time.Duration) int {
 	}
 	// Warm sets minimumSize again while a tenant still moves here.
 	warmCount := p.minimumSize
-	p.minimumSize, p.waitTime = 0, 0
+	p.minimumSize = 0
 	for _, backend := range slices.Concat(p.unleased, p.leased) {
 		age := time.Since(backend.releasedAt)
+		backend.setReserved(backend.isReserved && age <= affinityTimeout)
 		isExpired := timeout == 0 || age >= timeout && len(p.backends) > warmCount
 		if isExpired || age >= recallAge && backend.lease != nil && backend.lease.getRisks() != 0 || !backend.IsSilent() {
 			p.removeIdle(backend)
 			p.retireBackend(backend)
 		}
 	}
-	p.removeUnusedShares()
+	p.scaler.sizer.shrink(time.Now())
+	if timeout != noIdleTimeout {
+		p.scaler.closeSurplusBackends()
+	}
+	p.removeUnusedQuotas()
 	p.serveWaiters()
 	return len(p.backends) + p.dialCount
 }

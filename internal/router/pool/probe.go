@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// minimumShareForProbes is the share from which the router's own queries get separate connections to a primary.
-	minimumShareForProbes = 8
+	// minimumQuotaForProbes is the share from which the router's own queries get separate connections to a primary.
+	minimumQuotaForProbes = 8
 	// internalTenant is the queue of those queries in a pool. No key contains a zero byte.
 	internalTenant domain.TenantKey = "\x00"
 )
@@ -18,9 +18,16 @@ const (
 // errNoIdleBackend reports that an optional query would have delayed a client.
 var errNoIdleBackend = errors.New("no backend is idle")
 
+// prober runs the router's own queries on the server of a pool, whose mutex guards it.
+type prober struct {
+	pool *Pool
+	// probes are the connections for those queries. The value is true for an idle one.
+	probes map[*Backend]bool
+}
+
 // runQuery runs the router's own SQL.
-func (p *Pool) runQuery(sql string) (rows [][]string, err error) {
-	err = p.useBackend(true, func(backend *Backend) (err error) {
+func (r *prober) runQuery(sql string) (rows [][]string, err error) {
+	err = r.useBackend(true, func(backend *Backend) (err error) {
 		rows, err = backend.Query(sql)
 		return err
 	})
@@ -28,8 +35,8 @@ func (p *Pool) runQuery(sql string) (rows [][]string, err error) {
 }
 
 // queryRow runs sql, which must return exactly one row.
-func (p *Pool) queryRow(sql string) ([]string, error) {
-	rows, err := p.runQuery(sql)
+func (r *prober) queryRow(sql string) ([]string, error) {
+	rows, err := r.runQuery(sql)
 	if err != nil {
 		return nil, err
 	}
@@ -37,18 +44,18 @@ func (p *Pool) queryRow(sql string) ([]string, error) {
 }
 
 // useBackend runs work, which must leave no session state, on a probe: a connection that no client uses. If the share
-// has no room for one, work borrows a pooled backend. Unless isRequired, it then leaves one idle, or fails with errNoIdleBackend.
-func (p *Pool) useBackend(isRequired bool, work func(*Backend) error) error {
-	probe, err := p.acquireProbe()
+// has no room for one, work borrows a pooled backend. Unless isRequired, it then leaves one of several idle, or fails with errNoIdleBackend.
+func (r *prober) useBackend(isRequired bool, work func(*Backend) error) error {
+	probe, err := r.acquireProbe()
 	if err != nil {
 		return err
 	}
 	if probe != nil {
 		err = work(probe)
-		p.releaseProbe(probe, err == nil)
+		r.releaseProbe(probe, err == nil)
 		return err
 	}
-	backend, err := p.borrowBackend(isRequired)
+	backend, err := r.borrowBackend(isRequired)
 	if err != nil {
 		return err
 	}
@@ -61,78 +68,78 @@ func (p *Pool) useBackend(isRequired bool, work func(*Backend) error) error {
 }
 
 // acquireProbe returns nil if the share has no room.
-func (p *Pool) acquireProbe() (*Backend, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for probe := p.takeIdleProbe(); probe != nil; probe = p.takeIdleProbe() {
+func (r *prober) acquireProbe() (*Backend, error) {
+	r.pool.mutex.Lock()
+	defer r.pool.mutex.Unlock()
+	for probe := r.takeIdleProbe(); probe != nil; probe = r.takeIdleProbe() {
 		if time.Since(probe.releasedAt) < livenessCheckAge || probe.IsSilent() {
 			return probe, nil
 		}
-		p.closeProbe(probe)
+		r.closeProbe(probe)
 	}
 	// A client would soon need the connection if the share is small.
-	if p.host.openCount >= p.host.share || p.host.share < minimumShareForProbes && p.isPrimary() && len(p.backends) < p.limits.Size {
+	if r.pool.host.openCount >= r.pool.host.quota || r.pool.host.quota < minimumQuotaForProbes && r.pool.isPrimary() && len(r.pool.backends) < r.pool.limits.Size {
 		return nil, nil
 	}
-	p.host.openCount++
-	p.mutex.Unlock()
-	probe, err := openBackend(p.ctx, p.target)
-	p.mutex.Lock()
+	r.pool.host.openCount++
+	r.pool.mutex.Unlock()
+	probe, err := r.pool.openOwnRoleBackend()
+	r.pool.mutex.Lock()
 	if err != nil {
-		p.host.openCount--
+		r.pool.host.openCount--
 		return nil, err
 	}
-	p.probes[probe] = false
+	r.probes[probe] = false
 	return probe, nil
 }
 
-func (p *Pool) takeIdleProbe() *Backend {
+func (r *prober) takeIdleProbe() *Backend {
 	var latest *Backend
-	for probe, isIdle := range p.probes {
+	for probe, isIdle := range r.probes {
 		if isIdle && (latest == nil || probe.releasedAt.After(latest.releasedAt)) {
 			latest = probe
 		}
 	}
 	if latest != nil {
-		p.probes[latest] = false
+		r.probes[latest] = false
 	}
 	return latest
 }
 
-func (p *Pool) releaseProbe(probe *Backend, isUsable bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if _, isOpen := p.probes[probe]; !isOpen || !isUsable || p.ctx.Err() != nil {
-		p.closeProbe(probe)
+func (r *prober) releaseProbe(probe *Backend, isUsable bool) {
+	r.pool.mutex.Lock()
+	defer r.pool.mutex.Unlock()
+	if _, isOpen := r.probes[probe]; !isOpen || !isUsable || r.pool.ctx.Err() != nil {
+		r.closeProbe(probe)
 		return
 	}
-	p.probes[probe], probe.releasedAt = true, time.Now()
-	p.host.reclaimBackends()
+	r.probes[probe], probe.releasedAt = true, time.Now()
+	r.pool.host.reclaimBackends()
 }
 
-func (p *Pool) closeProbe(probe *Backend) {
-	if _, isOpen := p.probes[probe]; isOpen {
-		delete(p.probes, probe)
-		p.closeConnection(probe)
+func (r *prober) closeProbe(probe *Backend) {
+	if _, isOpen := r.probes[probe]; isOpen {
+		delete(r.probes, probe)
+		r.pool.closeConnection(probe)
 	}
 }
 
 // borrowBackend returns a backend with the default settings.
-func (p *Pool) borrowBackend(isRequired bool) (*Backend, error) {
+func (r *prober) borrowBackend(isRequired bool) (*Backend, error) {
 	timeout := time.NewTimer(queryTimeout)
 	defer timeout.Stop()
 	for start := time.Now(); time.Since(start) < queryTimeout; {
-		if !isRequired && p.countIdle() < 2 {
+		if !isRequired && !r.hasSpareBackend() {
 			return nil, errNoIdleBackend
 		}
-		backend, waiter := p.Acquire(Request{Client: &Client{Interrupt: func() {}}, Tenant: internalTenant, IsUrgent: true})
+		backend, waiter := r.pool.Acquire(Request{Client: &Client{Interrupt: func() {}}, Tenant: internalTenant, IsUrgent: true})
 		var err error
 		if waiter != nil {
 			select {
 			case <-waiter.Done:
 			case <-timeout.C:
 			}
-			backend, err = p.FinishWait(waiter)
+			backend, err = r.pool.FinishWait(waiter)
 		}
 		if backend != nil {
 			err = backend.RunHandOver(DefaultSettings)
@@ -144,11 +151,11 @@ func (p *Pool) borrowBackend(isRequired bool) (*Backend, error) {
 			return backend, nil
 		}
 	}
-	return nil, fmt.Errorf("no connection to %s became available in %v: %w", p.target.host, queryTimeout, ErrUnavailable)
+	return nil, fmt.Errorf("no connection to %s became available in %v: %w", r.pool.target.host, queryTimeout, ErrUnavailable)
 }
 
-func (p *Pool) countIdle() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.unleased) + len(p.leased)
+func (r *prober) hasSpareBackend() bool {
+	r.pool.mutex.Lock()
+	defer r.pool.mutex.Unlock()
+	return len(r.pool.unleased)+len(r.pool.leased) >= min(max(len(r.pool.backends), 1), 2)
 }

@@ -8,10 +8,11 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
-// tenantShare is one tenant's use of a pool. The pool's mutex guards it.
-type tenantShare struct {
-	activeCount int
-	waiters     []*Waiter
+// tenantQuota is one tenant's use of a pool. The pool's mutex guards it.
+type tenantQuota struct {
+	// activeCount includes pinnedCount.
+	activeCount, pinnedCount int
+	waiters                  []*Waiter
 }
 
 // Waiter is a queued request for a backend.
@@ -21,96 +22,138 @@ type Waiter struct {
 
 	request   Request
 	startTime time.Time
-	share     *tenantShare
+	quota     *tenantQuota
 	backend   *Backend
 	err       error
 }
 
-func (p *Pool) getShare(tenant domain.TenantKey) *tenantShare {
-	share := p.shares[tenant]
-	if share == nil {
-		share = &tenantShare{}
-		p.shares[tenant] = share
+func (p *Pool) getQuota(tenant domain.TenantKey) *tenantQuota {
+	quota := p.quotas[tenant]
+	if quota == nil {
+		quota = &tenantQuota{}
+		p.quotas[tenant] = quota
 	}
-	return share
+	return quota
 }
 
-func (p *Pool) removeUnusedShares() {
-	maps.DeleteFunc(p.shares, func(_ domain.TenantKey, share *tenantShare) bool {
-		return share.activeCount == 0 && len(share.waiters) == 0
+func (p *Pool) removeUnusedQuotas() {
+	maps.DeleteFunc(p.quotas, func(_ domain.TenantKey, quota *tenantQuota) bool {
+		return quota.activeCount == 0 && len(quota.waiters) == 0
 	})
 }
 
-// canAdmit limits a tenant to a multiple of the unused capacity, so that busy tenants always leave some for the next.
+// canTakeBackend limits a tenant to a multiple of the unused capacity, so that busy tenants always leave some for the next.
 // The multiple gives TenantSize to a tenant that is alone, or the same fraction of a smaller share.
-func (p *Pool) canAdmit(share *tenantShare) bool {
-	return share.activeCount*(p.limits.Size-p.limits.TenantSize) < p.limits.TenantSize*(min(p.limits.Size, p.host.share)-p.activeCount)
+func (p *Pool) canTakeBackend(quota *tenantQuota) bool {
+	isBelowLimit := func(heldCount, capacity int) bool {
+		return heldCount*(p.limits.Size-p.limits.TenantSize) < p.limits.TenantSize*(capacity-p.activeCount)
+	}
+	return isBelowLimit(quota.activeCount-p.countExempt(quota.pinnedCount), p.getSize()) && isBelowLimit(quota.activeCount, p.host.quota)
 }
 
-func (p *Pool) activateBackend(backend *Backend, share *tenantShare) {
-	backend.share, backend.activatedAt = share, time.Now()
-	share.activeCount++
+// countExempt returns how many of pinnedCount backends are outside Limits. Only a share can take its place as their bound.
+func (p *Pool) countExempt(pinnedCount int) int {
+	if p.host.quota == unlimitedQuota {
+		return 0
+	}
+	return pinnedCount
+}
+
+// getSize returns the most backends that the pool opens, if the share allows them.
+func (p *Pool) getSize() int { return p.limits.Size + p.countExempt(p.pinnedCount) }
+
+// SetPinned records whether the holder keeps the backend between its transactions. Such a backend is mostly idle, so it leaves Limits to the others.
+func (b *Backend) SetPinned(isPinned bool) {
+	b.pool.mutex.Lock()
+	defer b.pool.mutex.Unlock()
+	b.setPinned(isPinned)
+	b.pool.serveWaiters()
+}
+
+func (b *Backend) setPinned(isPinned bool) {
+	if isPinned == b.isPinned {
+		return
+	}
+	change := -1
+	if isPinned {
+		change = 1
+	}
+	b.isPinned, b.quota.pinnedCount, b.pool.pinnedCount = isPinned, b.quota.pinnedCount+change, b.pool.pinnedCount+change
+	b.setReserved(false)
+	b.pool.scaler.recordLoad(time.Now())
+}
+
+func (p *Pool) activateBackend(backend *Backend, quota *tenantQuota) {
+	backend.quota, backend.activatedAt = quota, time.Now()
+	quota.activeCount++
 	p.activeCount++
-	p.demand.recordValue(p.activeCount)
+	p.meter.demand.recordValue(p.activeCount)
+	p.scaler.recordLoad(backend.activatedAt)
 }
 
 // deactivateBackend also undoes the grant of a lease whose hand-over has not succeeded.
-func (p *Pool) deactivateBackend(backend *Backend) {
-	backend.share.activeCount--
+func (p *Pool) deactivateBackend(backend *Backend, now time.Time) {
+	backend.setPinned(false)
+	backend.quota.activeCount--
 	p.activeCount--
-	backend.share = nil
+	p.scaler.recordLoad(now)
+	backend.quota = nil
 	if backend.needsHandOver {
 		backend.restorePreviousLease()
 	}
 }
 
-func (p *Pool) addWaiter(request Request, share *tenantShare) *Waiter {
-	waiter := &Waiter{Done: make(chan struct{}), request: request, startTime: time.Now(), share: share}
+func (p *Pool) addWaiter(request Request, quota *tenantQuota) *Waiter {
+	waiter := &Waiter{Done: make(chan struct{}), request: request, startTime: time.Now(), quota: quota}
 	p.waiterCount++
-	if len(share.waiters) == 0 {
-		p.waitingShares = append(p.waitingShares, share)
+	if len(quota.waiters) == 0 {
+		p.waitingQuotas = append(p.waitingQuotas, quota)
 	}
 	if request.IsUrgent {
-		index := slices.IndexFunc(share.waiters, func(queued *Waiter) bool { return !queued.request.IsUrgent })
+		index := slices.IndexFunc(quota.waiters, func(queued *Waiter) bool { return !queued.request.IsUrgent })
 		if index < 0 {
-			index = len(share.waiters)
+			index = len(quota.waiters)
 		}
-		share.waiters = slices.Insert(share.waiters, index, waiter)
+		quota.waiters = slices.Insert(quota.waiters, index, waiter)
 	} else {
-		share.waiters = append(share.waiters, waiter)
+		quota.waiters = append(quota.waiters, waiter)
 	}
 	if own := request.Client.lease; own != nil {
 		own.waiter = waiter
 	}
+	p.scaler.recordLoad(waiter.startTime)
+	p.scaler.growForQueue(waiter.startTime, 0)
 	p.startDials()
 	return waiter
 }
 
 // removeWaiter closes waiter.Done, unless the waiter has already left the queue.
 func (p *Pool) removeWaiter(waiter *Waiter) {
-	share := waiter.share
-	switch index := slices.Index(share.waiters, waiter); {
+	quota := waiter.quota
+	switch index := slices.Index(quota.waiters, waiter); {
 	case index < 0:
 		return
 	case index == 0:
-		share.waiters[0], share.waiters = nil, share.waiters[1:]
+		quota.waiters[0], quota.waiters = nil, quota.waiters[1:]
 	default:
-		share.waiters = slices.Delete(share.waiters, index, index+1)
+		quota.waiters = slices.Delete(quota.waiters, index, index+1)
 	}
-	if len(share.waiters) == 0 {
-		index := slices.Index(p.waitingShares, share)
-		p.waitingShares = slices.Delete(p.waitingShares, index, index+1)
+	if len(quota.waiters) == 0 {
+		index := slices.Index(p.waitingQuotas, quota)
+		p.waitingQuotas = slices.Delete(p.waitingQuotas, index, index+1)
 	}
 	p.waiterCount--
-	p.recordWait(waiter)
+	if p.waiterCount == 0 {
+		p.scaler.recordLoad(time.Now())
+	}
 	close(waiter.Done)
 }
 
-// getLongestWait returns zero without a waiter. isAdmittedOnly skips the tenants that are at their limit.
-func (p *Pool) getLongestWait(isAdmittedOnly bool) (longest time.Duration) {
-	for _, share := range p.waitingShares {
-		if !isAdmittedOnly || p.canAdmit(share) {
-			longest = max(longest, time.Since(share.waiters[0].startTime))
+// getLongestWait returns zero without a waiter. skipsLimitedTenants skips the tenants that are at their limit.
+func (p *Pool) getLongestWait(skipsLimitedTenants bool) (longest time.Duration) {
+	for _, quota := range p.waitingQuotas {
+		if !skipsLimitedTenants || p.canTakeBackend(quota) {
+			longest = max(longest, time.Since(quota.waiters[0].startTime))
 		}
 	}
 	return longest
@@ -130,31 +173,32 @@ func (p *Pool) FinishWait(waiter *Waiter) (*Backend, error) {
 
 // serveWaiters gives idle backends to the waiting tenants in rotation, and opens more if they do not suffice.
 func (p *Pool) serveWaiters() {
-	for index := 0; index < len(p.waitingShares) && len(p.unleased)+len(p.leased) > 0; {
-		share := p.waitingShares[index]
-		waiter := share.waiters[0]
-		if !p.canAdmit(share) {
+	for index := 0; index < len(p.waitingQuotas) && len(p.unleased)+len(p.leased) > 0; {
+		quota := p.waitingQuotas[index]
+		waiter := quota.waiters[0]
+		if !p.canTakeBackend(quota) {
 			index++
 			continue
 		}
 		if waiter.request.Client.isSettled() {
-			waiter.backend = p.assignBackend(waiter.request, share)
+			waiter.backend = p.assignBackend(waiter.request, quota)
 			if waiter.backend == nil {
 				index++
 				continue
 			}
-			p.waitingShares = append(slices.Delete(p.waitingShares, index, index+1), share)
+			waiter.backend.needsDelaySample = waiter.request.Tenant != internalTenant && p.scaler.sizer.needsDelaySample(waiter.backend.activatedAt)
+			p.waitingQuotas = append(slices.Delete(p.waitingQuotas, index, index+1), quota)
 		}
 		p.removeWaiter(waiter)
 	}
-	if len(p.waitingShares) > 0 {
+	if len(p.waitingQuotas) > 0 {
 		p.startDials()
 	}
 }
 
 func (p *Pool) failWaiters(err error) {
-	for len(p.waitingShares) > 0 {
-		waiter := p.waitingShares[0].waiters[0]
+	for len(p.waitingQuotas) > 0 {
+		waiter := p.waitingQuotas[0].waiters[0]
 		waiter.err = err
 		p.removeWaiter(waiter)
 	}

@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 const (
@@ -26,9 +26,6 @@ const (
 		SET LOCAL log_parameter_max_length_on_error = 0`
 	// endReplaySQL also releases a lock that a function has taken although it is declared STABLE.
 	endReplaySQL = "ROLLBACK; SELECT pg_catalog.pg_advisory_unlock_all()"
-	// volatileFunctionsSQL includes the application's STABLE functions, which can call volatile ones.
-	volatileFunctionsSQL = `SELECT proname FROM pg_catalog.pg_proc JOIN pg_catalog.pg_namespace n ON n.oid OPERATOR(pg_catalog.=) pronamespace
-		WHERE provolatile OPERATOR(pg_catalog.=) 'v' OR provolatile OPERATOR(pg_catalog.=) 's' AND nspname OPERATOR(pg_catalog.<>) ALL ('{pg_catalog, cellshift}')`
 	// maxReplayedRowCount bounds the rows that the router receives and discards.
 	maxReplayedRowCount = 100
 	// maxFleetReplayCount is the mean number of reads that all routers together repeat at once for one tenant and role.
@@ -65,9 +62,6 @@ type ReadReplayer struct {
 	nextReadTime time.Time
 	// loggedCodes are the SQLSTATEs of the reads that have failed.
 	loggedCodes []string
-	// volatileNames are those of the cell's VOLATILE functions at volatileNamesTime.
-	volatileNames     map[string]bool
-	volatileNamesTime time.Time
 }
 
 // ReplayRead runs read on the server of target, and discards its result. It skips a read that calls a volatile
@@ -99,16 +93,14 @@ func (r *ReadReplayer) tryReplayRead(target *Pool, read Read) (readErr, backendE
 	if time.Now().Before(r.nextReadTime) {
 		return errReadSkipped, nil
 	}
+	target.catalog.Refresh()
 	start := time.Now()
 	backendErr = target.useBackend(false, func(backend *Backend) error {
-		if err := r.refreshVolatileNames(backend); err != nil {
-			return err
-		}
-		if r.hasVolatileName(read.Functions) {
+		if target.catalog.mayBeVolatile(read.Functions) {
 			readErr = errReadSkipped
 			return nil
 		}
-		err := r.runRead(backend, read)
+		err := r.runRead(target.catalog, backend, read)
 		if err != nil && !errors.Is(err, errReadSkipped) && !IsStatementError(err) {
 			return err
 		}
@@ -116,7 +108,7 @@ func (r *ReadReplayer) tryReplayRead(target *Pool, read Read) (readErr, backendE
 		_, err = backend.Query(endReplaySQL)
 		return err
 	})
-	r.nextReadTime = start.Add(time.Since(start) * time.Duration(target.catalog.group.shares.getRouterCount()) / maxFleetReplayCount)
+	r.nextReadTime = start.Add(time.Since(start) * time.Duration(target.catalog.group.quotas.getRouterCount()) / maxFleetReplayCount)
 	if errors.Is(backendErr, errNoIdleBackend) {
 		return errReadSkipped, nil
 	}
@@ -126,27 +118,8 @@ func (r *ReadReplayer) tryReplayRead(target *Pool, read Read) (readErr, backendE
 	return readErr, backendErr
 }
 
-func (r *ReadReplayer) refreshVolatileNames(backend *Backend) error {
-	if time.Since(r.volatileNamesTime) < catalogRefreshAge {
-		return nil
-	}
-	rows, err := backend.Query(volatileFunctionsSQL)
-	if err != nil {
-		return err
-	}
-	r.volatileNames, r.volatileNamesTime = map[string]bool{}, time.Now()
-	for _, row := range rows {
-		r.volatileNames[row[0]] = true
-	}
-	return nil
-}
-
-func (r *ReadReplayer) hasVolatileName(names []string) bool {
-	return slices.ContainsFunc(names, func(name string) bool { return r.volatileNames[name] })
-}
-
 // runRead leaves its transaction open. The plan shows the functions that views and policies call.
-func (r *ReadReplayer) runRead(b *Backend, read Read) error {
+func (r *ReadReplayer) runRead(catalog *StateCatalog, b *Backend, read Read) error {
 	values := map[string]string{sqlscan.TenantSetting: string(read.Tenant)}
 	maps.Copy(values, read.Settings.Values)
 	if _, err := b.queryOnce("BEGIN READ ONLY; " + FormatAssignment(values, true) + "; " + limitReplaySQL); err != nil {
@@ -157,7 +130,7 @@ func (r *ReadReplayer) runRead(b *Backend, read Read) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(plan, func(row []string) bool { return r.hasVolatileName(listPlanCalls(row[0])) }) {
+	if slices.ContainsFunc(plan, func(row []string) bool { return catalog.mayBeVolatile(listPlanCalls(row[0])) }) {
 		return errReadSkipped
 	}
 	b.appendUnnamed(read.SQL, read.ParameterTypes, read.Arguments, maxReplayedRowCount)
@@ -165,30 +138,30 @@ func (r *ReadReplayer) runRead(b *Backend, read Read) error {
 }
 
 // appendUnnamed queues one statement and Sync. A maxRowCount of 0 is no limit.
-func (b *Backend) appendUnnamed(sql string, parameterTypes []uint32, arguments []byte, maxRowCount uint32) {
-	b.Output = wire.AppendExecute(wire.AppendBind(wire.AppendParse(b.Output, "", sql, parameterTypes), "", "", arguments), "")
-	binary.BigEndian.PutUint32(b.Output[len(b.Output)-4:], maxRowCount)
-	b.Output = wire.AppendMessage(b.Output, wire.Sync)
+func (c *connection) appendUnnamed(sql string, parameterTypes []uint32, arguments []byte, maxRowCount uint32) {
+	c.Output = wire.AppendExecute(wire.AppendBind(wire.AppendParse(c.Output, "", sql, parameterTypes), "", "", arguments), "")
+	binary.BigEndian.PutUint32(c.Output[len(c.Output)-4:], maxRowCount)
+	c.Output = wire.AppendMessage(c.Output, wire.Sync)
 }
 
 // discardResponses sends the output, and skips the messages up to ReadyForQuery without buffering them. It returns the server's error.
-func (b *Backend) discardResponses() (failure error) {
-	defer b.startTimeout().Stop()
-	if err := b.Flush(); err != nil {
+func (c *connection) discardResponses() (failure error) {
+	defer c.startTimeout().Stop()
+	if err := c.Flush(); err != nil {
 		return err
 	}
 	for {
-		messageType, size, err := b.PeekHeader()
+		messageType, size, err := c.PeekHeader()
 		if err == nil && messageType == wire.ErrorResponse {
 			var message wire.Message
-			if message, err = b.ReadMessage(); err == nil {
+			if message, err = c.ReadMessage(); err == nil {
 				failure = wire.DecodeError(message)
 				if !IsStatementError(failure) {
 					return failure
 				}
 			}
 		} else if err == nil {
-			_, err = b.ForwardInput(io.Discard, size)
+			_, err = c.ForwardInput(io.Discard, size)
 		}
 		if err != nil || messageType == wire.ReadyForQuery {
 			return cmp.Or(err, failure)

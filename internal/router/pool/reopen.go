@@ -10,6 +10,8 @@ func (b *Backend) Reopen(statementNames *SettingNames) (*Backend, error) {
 		}
 	}
 	p := b.pool
+	// On a shared backend, each of the client's requests could need this.
+	b.lease.client.needsOwnBackend = true
 	_ = b.Close() // It has no transaction.
 	opened, err := p.openCheckedBackend()
 	if err != nil {
@@ -35,9 +37,10 @@ func (p *Pool) swapBackends(closed, opened *Backend) error {
 		return ErrUnavailable
 	}
 	delete(p.backends, closed)
+	closed.setReserved(false)
 	p.backends[opened] = struct{}{}
 	opened.generation, opened.releasedAt, opened.activatedAt = closed.generation, closed.releasedAt, closed.activatedAt
-	opened.share, opened.lease, opened.needsHandOver = closed.share, closed.lease, true
+	opened.quota, opened.lease, opened.needsHandOver = closed.quota, closed.lease, true
 	opened.lease.backend = opened
 	if opened.generation == p.generation {
 		p.loginNames.AddNames(opened.defined.names)

@@ -16,7 +16,7 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/routes"
-	"github.com/cellshift/cellshift/internal/sliceutil"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // epochQueryInterval separates the queries to a cell that has not answered.
@@ -28,53 +28,49 @@ var errUnconfirmedServer = errors.New("no controller has confirmed the server si
 type serverStart struct {
 	mutex sync.Mutex
 	// startTime is compared only for equality.
-	startTime  string
-	isStandby  bool
-	admissions *admissionCache
+	startTime        string
+	isStandby        bool
+	cachedOwnerships *ownershipCache
 }
 
 // openCheckedBackend opens a backend. A server that has started or been promoted since the last one can have missed a move,
 // which its guard finds only if the router knows of that move.
-func (p *Pool) openCheckedBackend() (*Backend, error) {
-	backend, err := p.logIn()
+func (c *connector) openCheckedBackend() (*Backend, error) {
+	backend, err := c.logIn()
 	if err != nil {
 		return nil, err
 	}
-	if err := p.checkServerStart(backend); err != nil {
+	if err := c.checkServerStart(backend); err != nil {
 		_ = backend.Close() // The check's error is the cause.
-		return nil, fmt.Errorf("check the start of %s: %w", p.target.host, err)
+		return nil, fmt.Errorf("check the start of %s: %w", c.target.host, err)
 	}
 	return backend, nil
 }
 
-func (p *Pool) checkServerStart(backend *Backend) error {
-	rows, err := backend.Query("SELECT pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())")
-	if err != nil {
-		return err
-	}
-	p.serverStart.mutex.Lock()
-	defer p.serverStart.mutex.Unlock()
-	if p.serverStart.startTime != rows[0][0] || p.serverStart.isStandby != backend.IsStandby {
-		if err := p.checkRoutes(backend); err != nil {
+func (c *connector) checkServerStart(backend *Backend) error {
+	c.serverStart.mutex.Lock()
+	defer c.serverStart.mutex.Unlock()
+	if c.serverStart.startTime != backend.serverStartTime || c.serverStart.isStandby != backend.IsStandby {
+		if err := c.checkRoutes(backend); err != nil {
 			return err
 		}
-		p.serverStart.startTime, p.serverStart.isStandby, p.serverStart.admissions = rows[0][0], backend.IsStandby, &admissionCache{}
+		c.serverStart.startTime, c.serverStart.isStandby, c.serverStart.cachedOwnerships = backend.serverStartTime, backend.IsStandby, &ownershipCache{}
 	}
-	backend.admissions = p.serverStart.admissions
+	backend.cachedOwnerships = c.serverStart.cachedOwnerships
 	return nil
 }
 
 // checkRoutes makes a router that is cut off from the controllers ask the other cells for later moves, and then checks a primary.
 // A standby's reads wait for its primary, and so rest on the primary's check.
-func (p *Pool) checkRoutes(backend *Backend) error {
-	group := p.catalog.group
+func (c *connector) checkRoutes(backend *Backend) error {
+	group := c.catalog.group
 	var silentCells []domain.CellName
 	var attempts *openAttempts
 	if group.routes.IsCurrent() {
 		attempts = newAnnouncedAttempts(group.routes.ListBufferingTenants())
 	} else {
 		attempts = newOpenAttempts(slices.Concat(group.routes.ListTenants(group.Address.Name), group.routes.ListBufferingTenants()))
-		silentCells = group.findLaterEpochs(p.ctx, p.target, nil, attempts)
+		silentCells = group.findLaterEpochs(c.ctx, c.target, nil, attempts)
 	}
 	if !backend.IsStandby {
 		if err := group.checkUnconfirmedPrimary(backend, silentCells, attempts); err != nil {
@@ -83,7 +79,7 @@ func (p *Pool) checkRoutes(backend *Backend) error {
 	}
 	if len(silentCells) > 0 {
 		// A server that is restored with its memory counts as confirmed.
-		go group.repeatEpochQueries(p.ctx, p.target, silentCells)
+		go group.repeatEpochQueries(c.ctx, c.target, silentCells)
 	}
 	return nil
 }
@@ -155,7 +151,7 @@ func (g *Group) findLaterEpochs(ctx context.Context, template endpoint, cells []
 		for _, host := range cell.Hosts {
 			queries.Go(func() {
 				target := template
-				target.host, target.database = host, cell.Database
+				target.host, target.cell = host, cell
 				if err := recordLaterEpochs(ctx, target, cell.Name, sql, tenants, attempts); err == nil {
 					answered.Store(cell.Name, true)
 				} else if cells == nil {

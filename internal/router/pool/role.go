@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	monitorInterval = 200 * time.Millisecond
 	// primaryTimelineSQL is the primary's timeline, in hexadecimal.
 	primaryTimelineSQL = "pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8)"
 	// roleSQL reports a standby's timeline late, never early: the control file follows replay.
@@ -28,8 +27,12 @@ type roleResult struct {
 	row      []string
 }
 
+func (s *Server) getMonitorInterval() time.Duration {
+	return roleProbeRate.getInterval(s.host.getRouterCount())
+}
+
 func (s *Server) readRole() ([]string, error) {
-	if last := s.host.role.Load(); last != nil && last.reader != s && time.Since(last.readTime) < 2*monitorInterval {
+	if last := s.host.role.Load(); last != nil && last.reader != s && time.Since(last.readTime) < 2*s.getMonitorInterval() {
 		return last.row, nil
 	}
 	row, err := s.queryRow(roleSQL)
@@ -45,7 +48,7 @@ func (s *Server) monitorRole() {
 		if hasDialed := s.hasDialed.Swap(false); hasDialed || !isConfirmed || !s.isPrimary() {
 			isConfirmed = s.updateRole()
 		}
-		if pg.Sleep(s.ctx, monitorInterval) != nil {
+		if pg.Sleep(s.ctx, s.getMonitorInterval()) != nil {
 			return
 		}
 	}

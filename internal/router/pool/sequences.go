@@ -1,8 +1,16 @@
 package pool
 
-import "fmt"
+import (
+	"fmt"
+	"strconv"
 
-var discardSequencesStatement = NewInternalStatement("DISCARD SEQUENCES")
+	"github.com/cellshift/cellshift/internal/schema/cellcode"
+)
+
+var (
+	discardSequencesStatement = NewInternalStatement("DISCARD SEQUENCES")
+	codeVersionStatement      = NewInternalStatement("SELECT " + cellcode.CodeVersionSQL)
+)
 
 // sequenceState says whose values currval and lastval can return on a backend. The only reset,
 // DISCARD SEQUENCES, also drops the unused values of every sequence with a CACHE above 1.
@@ -17,21 +25,23 @@ type sequenceState struct {
 
 // PrepareSequenceState resets the inherited sequence state of an idle backend, or makes its hand-over do so, unless
 // that would drop cached values and nothing is known to read the state. isReader says whether the holder can.
-func (b *Backend) PrepareSequenceState(isReader bool) error {
-	state, code := &b.sequences, b.pool.catalog.code.Load()
-	state.mayKeep = state.mayHaveDrawn && code.hasCachedSequence && !code.readsSequenceState && !isReader && !b.IsStandby
-	if state.mayKeep && (b.needsHandOver || state.isInherited) {
+func (s *sessionState) PrepareSequenceState(isReader bool) error {
+	stamp := s.pool.catalog.getStamp()
+	s.lease.client.needsOwnBackend = s.lease.client.needsOwnBackend || isReader
+	state, code := &s.sequences, s.pool.catalog.code.Load()
+	state.mayKeep = state.mayHaveDrawn && code.HasCachedSequence && !code.ReadsSequenceState && !isReader && !s.IsStandby
+	if state.mayKeep && (s.needsHandOver || state.isInherited) {
 		// The summary can be seconds old, so the cell must confirm it. Any failure selects the reset.
-		rows, err := b.queryOnce(digestSQL)
+		rows, err := s.queryPrepared(codeVersionStatement, noArguments)
 		if err != nil && !IsStatementError(err) {
-			return fmt.Errorf("read the digest of the cell's code: %w", err)
+			return fmt.Errorf("read the version of the cell's code: %w", err)
 		}
-		state.mayKeep = err == nil && rows[0][0] == code.digest
+		state.mayKeep = err == nil && rows[0][0] == strconv.FormatInt(int64(stamp.CodeVersion), 10)
 	}
-	if b.needsHandOver || !state.isInherited || state.mayKeep {
+	if s.needsHandOver || !state.isInherited || state.mayKeep {
 		return nil
 	}
-	if _, err := b.Query(discardSequencesStatement.SQL); err != nil {
+	if _, err := s.Query(discardSequencesStatement.SQL); err != nil {
 		return fmt.Errorf("discard sequence state: %w", err)
 	}
 	state.isInherited = false
@@ -39,12 +49,12 @@ func (b *Backend) PrepareSequenceState(isReader bool) error {
 }
 
 // HasInheritedSequenceState reports whether currval or lastval can return the value of an earlier client.
-func (b *Backend) HasInheritedSequenceState() bool {
-	if b.needsHandOver {
-		return b.sequences.mayKeep
+func (s *sessionState) HasInheritedSequenceState() bool {
+	if s.needsHandOver {
+		return s.sequences.mayKeep
 	}
-	return b.sequences.isInherited
+	return s.sequences.isInherited
 }
 
 // RecordDataAccess precedes a client's statement that can call nextval.
-func (b *Backend) RecordDataAccess() { b.sequences.mayHaveDrawn = true }
+func (s *sessionState) RecordDataAccess() { s.sequences.mayHaveDrawn = true }

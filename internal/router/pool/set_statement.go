@@ -10,10 +10,9 @@ import (
 const listElementExpression = `"(?:[^"]|"")+"|[^\s,"]+`
 
 var (
-	printableASCIIPattern = regexp.MustCompile(`^[ -~]*$`)
-	listElementPattern    = regexp.MustCompile(listElementExpression)
-	nameListPattern       = regexp.MustCompile(`^ *(?:` + listElementExpression + `)(?: *, *(?:` + listElementExpression + `))* *$`)
-	constantEscaper       = strings.NewReplacer(`\`, `\\`, `'`, `''`)
+	listElementPattern = regexp.MustCompile(listElementExpression)
+	nameListPattern    = regexp.MustCompile(`^ *(?:` + listElementExpression + `)(?: *, *(?:` + listElementExpression + `))* *$`)
+	constantEscaper    = strings.NewReplacer(`\`, `\\`, `'`, `''`)
 )
 
 // FormatSetStatements returns one statement for each of values. Unlike FormatAssignment, they take no snapshot, which would
@@ -40,7 +39,7 @@ func FormatSetStatements(values map[string]string, isLocal bool) (statements []s
 // listSetConstants returns the arguments with which SET assigns value, or nil. The server quotes each element of a list of names or libraries.
 func listSetConstants(name, value string) []string {
 	switch {
-	case !printableASCIIPattern.MatchString(name + value), strings.HasSuffix(name, "_libraries"):
+	case !isPrintableASCII(name + value), strings.HasSuffix(name, "_libraries"):
 		return nil
 	case name != "search_path" && name != "temp_tablespaces":
 		return []string{value}

@@ -26,7 +26,7 @@ var guardSettings = append([]string{"cellshift.max_wait_ms"}, tenantSettings...)
 // finalSettings are assigned last and in this order, since they can make the assignment of others fail.
 var finalSettings = []string{"session_authorization", "role", "statement_timeout"}
 
-// assignments caches newAssignment by its count.
+// assignments caches newAssignment by its form.
 var assignments sync.Map
 
 // Settings is an immutable set of session-level values, by lower-case name.
@@ -36,7 +36,7 @@ type Settings struct {
 	Scope string
 	// key is equal for equal Values.
 	key unique.Handle[string]
-	// assignment, bound to arguments, gives these settings to a backend after RESET ALL.
+	// assignment, bound to arguments, gives these settings to a backend after RESET ALL. It is nil without Values.
 	assignment *Statement
 	arguments  []byte
 	// hasShortTimeout means that a hand-over to these settings has been cancelled, probably by their statement_timeout.
@@ -50,19 +50,29 @@ var DefaultSettings = NewSettings(nil)
 func NewSettings(values map[string]string) *Settings {
 	var pairs [][]byte
 	var scope strings.Builder
+	form := assignmentForm{settingCount: len(values), isASCII: true}
 	for _, name := range sortSettingNames(values) {
 		pairs = append(pairs, []byte(name), []byte(values[name]))
+		form.isASCII = form.isASCII && isPrintableASCII(name) && isPrintableASCII(values[name])
 		// Parsing depends on neither of these, and they often differ between clients.
 		if name != "application_name" && !strings.Contains(name, ".") {
 			fmt.Fprintf(&scope, "%q=%q", name, values[name])
 		}
 	}
-	assignment, isCached := assignments.Load(len(values))
-	if !isCached {
-		assignment, _ = assignments.LoadOrStore(len(values), newAssignment(len(values)))
-	}
 	arguments := wire.AppendBinaryArguments(nil, pairs...)
-	return &Settings{Values: values, Scope: scope.String(), key: unique.Make(string(arguments)), assignment: assignment.(*Statement), arguments: arguments}
+	settings := &Settings{Values: values, Scope: scope.String(), key: unique.Make(string(arguments)), arguments: arguments}
+	if len(values) > 0 {
+		assignment, isCached := assignments.Load(form)
+		if !isCached {
+			assignment, _ = assignments.LoadOrStore(form, newAssignment(form))
+		}
+		settings.assignment = assignment.(*Statement)
+	}
+	return settings
+}
+
+func isPrintableASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' })
 }
 
 func sortSettingNames(values map[string]string) []string {
@@ -128,12 +138,12 @@ func (f *fingerprint) isCurrent(checks *handOverChecks, settings *Settings) bool
 // RecordSettings returns the session-level settings of an idle backend. The server does not list custom
 // settings, so it reads those of assignedNames, of the backend's previous settings and of the catalog.
 // A setting that has been reset gets its value of startup again, which the server does not know.
-func (b *Backend) RecordSettings(assignedNames []string, startup *Settings) (*Settings, error) {
-	checks := b.pool.catalog.getChecks()
-	assignedNames = slices.AppendSeq(slices.Clone(assignedNames), maps.Keys(b.settings.Values))
-	values, err := b.readSettings(b.queryOnce, "", assignedNames, checks.customNames)
+func (s *sessionState) RecordSettings(assignedNames []string, startup *Settings) (*Settings, error) {
+	checks := s.pool.catalog.getChecks()
+	assignedNames = slices.AppendSeq(slices.Clone(assignedNames), maps.Keys(s.settings.Values))
+	values, err := s.readSettings(s.queryOnce, "", assignedNames, checks.customNames)
 	if pg.HasCode(err, pgerrcode.QueryCanceled) {
-		values, err = b.readSettingsWithoutTimeout(assignedNames, checks.customNames)
+		values, err = s.readSettingsWithoutTimeout(assignedNames, checks.customNames)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read session settings: %w", err)
@@ -142,39 +152,39 @@ func (b *Backend) RecordSettings(assignedNames []string, startup *Settings) (*Se
 	maps.DeleteFunc(missing, func(name, _ string) bool { _, isAssigned := values[name]; return isAssigned })
 	maps.Copy(values, missing)
 	if len(missing) > 0 {
-		if _, err := b.Query(FormatAssignment(missing, false)); err != nil {
+		if _, err := s.Query(FormatAssignment(missing, false)); err != nil {
 			return nil, fmt.Errorf("restore startup settings: %w", err)
 		}
 	}
-	b.settings, b.fingerprint = NewSettings(values), fingerprint{}
+	s.settings, s.fingerprint = NewSettings(values), fingerprint{}
 	if checks.fingerprint != nil {
 		// Without a fingerprint, the next hand-over only returns the backend to this client.
-		rows, err := b.queryOnce(checks.fingerprint.SQL)
+		rows, err := s.queryOnce(checks.fingerprint.SQL)
 		if err == nil {
-			b.fingerprint = fingerprint{checks: checks, settings: b.settings, value: []byte(rows[0][0])}
+			s.fingerprint = fingerprint{checks: checks, settings: s.settings, value: []byte(rows[0][0])}
 		} else if !IsStatementError(err) {
 			return nil, fmt.Errorf("read fingerprint of session settings: %w", err)
 		}
 	}
-	return b.settings, nil
+	return s.settings, nil
 }
 
 // readSettingsWithoutTimeout serves a client whose statement_timeout is too short for the query.
-func (b *Backend) readSettingsWithoutTimeout(assignedNames, otherNames []string) (map[string]string, error) {
-	rows, err := b.Query("SHOW statement_timeout")
+func (s *sessionState) readSettingsWithoutTimeout(assignedNames, otherNames []string) (map[string]string, error) {
+	rows, err := s.Query("SHOW statement_timeout")
 	if err != nil {
 		return nil, err
 	}
-	values, err := b.readSettings(b.Query, "SET LOCAL statement_timeout = 0;", assignedNames, otherNames)
+	values, err := s.readSettings(s.Query, "SET LOCAL statement_timeout = 0;", assignedNames, otherNames)
 	if err == nil {
 		values["statement_timeout"] = rows[0][0]
 	}
 	return values, err
 }
 
-// readSettings omits a setting that pg_settings does not list if it has its default and is not among assignedNames.
+// readSettings omits a setting that pg_settings does not list if it has its default and is not among assignedNames, or is empty and can be another client's.
 // Assigning NULL until the end of the query's transaction reveals that default.
-func (b *Backend) readSettings(query func(sql string) ([][]string, error), prefix string, assignedNames, otherNames []string) (map[string]string, error) {
+func (s *sessionState) readSettings(query func(sql string) ([][]string, error), prefix string, assignedNames, otherNames []string) (map[string]string, error) {
 	names := slices.DeleteFunc(slices.Concat(assignedNames, otherNames), func(name string) bool {
 		return !strings.Contains(name, ".") || slices.Contains(guardSettings, name)
 	})
@@ -189,7 +199,7 @@ func (b *Backend) readSettings(query func(sql string) ([][]string, error), prefi
 	if err != nil {
 		return nil, err
 	}
-	b.tenantAssignment = tenantAssignment{}
+	s.tenantAssignment = tenantAssignment{}
 	values := map[string]string{}
 	for _, row := range rows {
 		assignment, err := hex.DecodeString(row[0])
@@ -198,7 +208,7 @@ func (b *Backend) readSettings(query func(sql string) ([][]string, error), prefi
 		}
 		name, value, _ := strings.Cut(string(assignment), "=")
 		name = strings.ToLower(name)
-		if row[1] == "t" || slices.Contains(assignedNames, name) {
+		if row[1] == "t" || slices.Contains(assignedNames, name) && (value != "" || !s.mayBeForeign(name, s.settings)) {
 			values[name] = value
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/schema/cellcode"
 )
 
 const (
@@ -42,9 +43,13 @@ func (g *Group) SelectStandby() *Server {
 
 // WaitForReplay returns once the standby has replayed all that the primary had written when the
 // call began. A statement that starts afterwards sees every earlier commit, and an earlier seal.
-func (s *Server) WaitForReplay() error {
-	_, err := s.replayBarrier.waitForCheck(s, (*Server).runReplayBarrier)
-	return err
+// The result is the primary's code version at that time.
+func (s *Server) WaitForReplay() (cellcode.VersionSample, error) {
+	batch, err := s.replayBarrier.waitForCheck(s, (*Server).runReplayBarrier)
+	if err != nil {
+		return cellcode.VersionSample{}, err
+	}
+	return batch.codeVersion, nil
 }
 
 // WaitForVisibility returns once every commit that the standby showed when the call began is visible
@@ -57,14 +62,15 @@ func (s *Server) WaitForVisibility(ownership Ownership) error {
 	return err
 }
 
-func (s *Server) runReplayBarrier(primary *Server, _ ownershipSet) error {
-	row, err := primary.queryRow("SELECT pg_catalog.pg_current_wal_insert_lsn(), " + primaryTimelineSQL)
+func (s *Server) runReplayBarrier(primary *Server, batch *barrierBatch) error {
+	row, err := primary.queryRow("SELECT pg_catalog.pg_current_wal_insert_lsn(), " + primaryTimelineSQL + ", " + cellcode.VersionSampleSQL)
 	if err != nil {
 		return err
 	}
 	if parseTimeline(row[1]) != s.standbyTimeline.Load() {
 		return fmt.Errorf("standby is not on the primary's timeline %s", row[1])
 	}
+	batch.codeVersion = cellcode.ParseVersionSample(row[2:])
 	// The insert position also covers commits with synchronous_commit=off, which are visible before they are flushed.
 	position, start, isFlushed := row[0], time.Now(), false
 	return pollUntilTrue(func() ([]string, error) {
@@ -81,8 +87,8 @@ func (s *Server) runReplayBarrier(primary *Server, _ ownershipSet) error {
 	})
 }
 
-func (s *Server) runVisibilityBarrier(primary *Server, ownerships ownershipSet) error {
-	if err := ownerships.removeEnded(primary); err != nil {
+func (s *Server) runVisibilityBarrier(primary *Server, batch *barrierBatch) error {
+	if err := batch.ownerships.removeEnded(primary); err != nil {
 		return err
 	}
 	row, err := primary.queryRow("SELECT pg_catalog.pg_current_snapshot() WHERE NOT pg_catalog.pg_is_in_recovery() UNION ALL SELECT NULL")
@@ -121,7 +127,7 @@ func pollUntilTrue(queryRow func() ([]string, error)) error {
 	return errBarrierTimeout
 }
 
-type barrierCheck func(standby, primary *Server, ownerships ownershipSet) error
+type barrierCheck func(standby, primary *Server, batch *barrierBatch) error
 
 // barrier runs one check for all the callers that arrived before the check began.
 type barrier struct {
@@ -136,6 +142,8 @@ type barrierBatch struct {
 	err  error
 	// ownerships has those of the callers. The check can remove some.
 	ownerships ownershipSet
+	// codeVersion is the result of a replay barrier.
+	codeVersion cellcode.VersionSample
 }
 
 func (b *barrier) waitForCheck(standby *Server, check barrierCheck, ownerships ...Ownership) (*barrierBatch, error) {
@@ -181,7 +189,7 @@ func (b *barrier) serveBatches(ctx context.Context, standby *Server, check barri
 			primary, err := standby.group.GetPrimary()
 			batch.err = err
 			if err == nil {
-				batch.err = check(standby, primary, batch.ownerships)
+				batch.err = check(standby, primary, batch)
 			}
 			close(batch.done)
 			continue

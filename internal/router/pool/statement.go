@@ -75,77 +75,81 @@ type Prepared struct {
 	parseCount uint64
 }
 
-// CanServe reports whether the instance can stand for statement, which has its name. One that is older than statement cannot:
-// it can precede a migration, and keeps the types of its parameters and the values of its enum constants.
-func (p *Prepared) CanServe(statement *Statement) bool {
-	return p.Source == statement || !p.IsExclusive && p.parseCount > statement.parseCount && p.Signature != 0 && p.Signature == statement.Signature
-}
-
 // FindPrepared returns the instance with the given name, or nil.
-func (b *Backend) FindPrepared(name string) *Prepared {
-	prepared := b.prepared[name]
+func (c *connection) FindPrepared(name string) *Prepared {
+	prepared := c.prepared[name]
 	if prepared != nil {
-		b.useCount++
-		prepared.lastUse = b.useCount
+		c.useCount++
+		prepared.lastUse = c.useCount
 	}
 	return prepared
 }
 
 // AppendPrepare queues Close and Parse for a named statement, and records the instance. sql and parameterTypes have the OIDs of this cell.
-func (b *Backend) AppendPrepare(statement *Statement, sql string, parameterTypes []uint32) *Prepared {
-	b.Output = wire.AppendTargeted(b.Output, wire.Close, wire.TargetStatement, statement.Name)
-	b.Output = wire.AppendParse(b.Output, statement.Name, sql, parameterTypes)
-	b.useCount++
-	prepared := &Prepared{Source: statement, lastUse: b.useCount, size: len(statement.SQL), parseCount: parseCount.Add(1)}
-	b.ForgetPrepared(statement.Name)
-	b.preparedSize += prepared.size
-	b.prepared[statement.Name] = prepared
+func (c *connection) AppendPrepare(statement *Statement, sql string, parameterTypes []uint32) *Prepared {
+	c.Output = wire.AppendTargeted(c.Output, wire.Close, wire.TargetStatement, statement.Name)
+	c.Output = wire.AppendParse(c.Output, statement.Name, sql, parameterTypes)
+	c.useCount++
+	prepared := &Prepared{Source: statement, lastUse: c.useCount, size: len(statement.SQL), parseCount: parseCount.Add(1)}
+	c.ForgetPrepared(statement.Name)
+	c.preparedSize += prepared.size
+	c.prepared[statement.Name] = prepared
 	return prepared
 }
 
 // ForgetPrepared records that the Parse of a statement failed or was skipped.
-func (b *Backend) ForgetPrepared(name string) {
-	if prepared := b.prepared[name]; prepared != nil {
-		b.preparedSize -= prepared.size
-		delete(b.prepared, name)
+func (c *connection) ForgetPrepared(name string) {
+	if prepared := c.prepared[name]; prepared != nil {
+		c.preparedSize -= prepared.size
+		delete(c.prepared, name)
 	}
 }
 
 // ForgetAllPrepared records a DEALLOCATE ALL.
-func (b *Backend) ForgetAllPrepared() {
-	clear(b.prepared)
-	b.preparedSize = 0
+func (c *connection) ForgetAllPrepared() {
+	clear(c.prepared)
+	c.preparedSize = 0
 }
 
 // EvictPrepared closes the least recently used statements of an idle backend that holds too many.
-func (b *Backend) EvictPrepared() error {
-	if len(b.prepared) <= maxPreparedCount && b.preparedSize <= maxPreparedSize {
+func (c *connection) EvictPrepared() error {
+	if len(c.prepared) <= maxPreparedCount && c.preparedSize <= maxPreparedSize {
 		return nil
 	}
-	names := slices.SortedFunc(maps.Keys(b.prepared), func(first, second string) int {
-		return cmp.Compare(b.prepared[first].lastUse, b.prepared[second].lastUse)
+	names := slices.SortedFunc(maps.Keys(c.prepared), func(first, second string) int {
+		return cmp.Compare(c.prepared[first].lastUse, c.prepared[second].lastUse)
 	})
 	for _, name := range names[:min(len(names), maxPreparedCount)] {
-		if len(b.prepared) <= maxPreparedCount*9/10 && b.preparedSize <= maxPreparedSize*9/10 {
+		if len(c.prepared) <= maxPreparedCount*9/10 && c.preparedSize <= maxPreparedSize*9/10 {
 			break
 		}
-		b.Output = wire.AppendTargeted(b.Output, wire.Close, wire.TargetStatement, name)
-		b.ForgetPrepared(name)
+		c.Output = wire.AppendTargeted(c.Output, wire.Close, wire.TargetStatement, name)
+		c.ForgetPrepared(name)
 	}
-	return b.syncPipeline()
+	return c.syncPipeline()
 }
 
-// prepareNow prepares and describes a statement on an idle backend, unless it is there already.
-func (b *Backend) prepareNow(statement *Statement) error {
-	if b.FindPrepared(statement.Name) != nil {
-		return nil
-	}
-	prepared := b.AppendPrepare(statement, statement.SQL, statement.ParameterTypes)
-	b.Output = wire.AppendTargeted(b.Output, wire.Describe, wire.TargetStatement, statement.Name)
-	b.Output = wire.AppendMessage(b.Output, wire.Sync)
-	_, err := b.readUntilReady(prepared)
+// prepareNow prepares and describes a statement on an idle backend.
+func (c *connection) prepareNow(statement *Statement) error {
+	prepared := c.AppendPrepare(statement, statement.SQL, statement.ParameterTypes)
+	c.Output = wire.AppendTargeted(c.Output, wire.Describe, wire.TargetStatement, statement.Name)
+	c.Output = wire.AppendMessage(c.Output, wire.Sync)
+	_, err := c.readUntilReady(prepared)
 	if err != nil {
-		b.ForgetPrepared(statement.Name)
+		c.ForgetPrepared(statement.Name)
 	}
 	return err
+}
+
+// queryPrepared is queryOnce for a frequent statement, whose plan the backend keeps.
+func (c *connection) queryPrepared(statement *Statement, arguments []byte) ([][]string, error) {
+	if c.FindPrepared(statement.Name) == nil {
+		c.AppendPrepare(statement, statement.SQL, nil)
+	}
+	c.Output = wire.AppendMessage(wire.AppendExecute(wire.AppendBind(c.Output, "", statement.Name, arguments), ""), wire.Sync)
+	rows, err := c.readUntilReady(nil)
+	if err != nil {
+		c.ForgetPrepared(statement.Name)
+	}
+	return rows, err
 }

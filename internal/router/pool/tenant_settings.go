@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/domain"
-	"github.com/cellshift/cellshift/internal/router/sqlscan"
+	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 // tenantSettings hold the key of the transaction's tenant.
@@ -19,26 +19,26 @@ type tenantAssignment struct {
 
 // RecordTenantAssignment notes that a transaction has ended that has assigned a tenant's setting for the session.
 // tenant is empty if the values are unknown. The guard of any other tenant overrides them.
-func (b *Backend) RecordTenantAssignment(tenant domain.TenantKey) {
-	b.tenantAssignment = tenantAssignment{exists: true, tenant: tenant}
+func (s *sessionState) RecordTenantAssignment(tenant domain.TenantKey) {
+	s.tenantAssignment = tenantAssignment{exists: true, tenant: tenant}
 }
 
 // TakeSessionTenant returns the last argument of RecordTenantAssignment, and makes it unknown. exists is false if the next statement will see no value.
-func (b *Backend) TakeSessionTenant() (tenant domain.TenantKey, exists bool) {
-	taken := b.tenantAssignment
-	b.tenantAssignment.tenant = ""
-	if b.needsHandOver {
+func (s *sessionState) TakeSessionTenant() (tenant domain.TenantKey, exists bool) {
+	taken := s.tenantAssignment
+	s.tenantAssignment.tenant = ""
+	if s.needsHandOver {
 		return "", false
 	}
 	return taken.tenant, taken.exists
 }
 
 // ResetTenantAssignment removes the values from an idle backend, before a transaction that can lack a guard.
-func (b *Backend) ResetTenantAssignment() error {
-	if !b.tenantAssignment.exists {
+func (s *sessionState) ResetTenantAssignment() error {
+	if !s.tenantAssignment.exists {
 		return nil
 	}
-	_, err := b.Query("SET LOCAL statement_timeout = 0; RESET " + strings.Join(tenantSettings, "; RESET "))
-	b.tenantAssignment = tenantAssignment{exists: err != nil}
+	_, err := s.Query("SET LOCAL statement_timeout = 0; RESET " + strings.Join(tenantSettings, "; RESET "))
+	s.tenantAssignment = tenantAssignment{exists: err != nil}
 	return err
 }

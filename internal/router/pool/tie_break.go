@@ -24,7 +24,7 @@ type tieBreakKey struct {
 }
 
 // BreakTie ends, in the background, an attempt of tenant that has been sealed for too long. It asks every
-// cell, because a route that names the target does not name the source. internal/fence/sql/void.sql has the protocol.
+// cell, because a route that names the target does not name the source. internal/cell/fence/sql/void.sql has the protocol.
 func (m *Manager) BreakTie(tenant *routes.Tenant) { m.BreakTieAs(tenant, tenant.ListUsers()...) }
 
 // BreakTieAs is BreakTie with the roles of users instead of those of the tenant's clients.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/typenumber"
+	"github.com/cellshift/cellshift/internal/schema/cellcode"
+	"github.com/cellshift/cellshift/internal/schema/typenumber"
 )
 
 // typeReloadTimeout bounds the wait for a reload, which can need the connection that its caller holds.
@@ -40,6 +40,8 @@ type TypeCatalog struct {
 	snapshot atomic.Pointer[TypeSnapshot]
 	// updateMutex orders the snapshots, and reloadMutex the reloads.
 	updateMutex, reloadMutex sync.Mutex
+	// stamp is that of the snapshot. updateMutex guards it.
+	stamp cellcode.Stamp
 	// nextReload is nil unless a reload has been requested and has not begun.
 	nextReload atomic.Pointer[typeReload]
 }
@@ -55,17 +57,9 @@ func (c *TypeCatalog) GetSnapshot() *TypeSnapshot {
 	if snapshot == nil {
 		return nil
 	}
-	version := c.group.codeVersion.Load()
-	overrides := c.group.shares.typeOverrides.Load()
-	isSampled := len(snapshot.provisionalOverrides) > 0 && version != nil && version.sampleTime.After(snapshot.readTime)
-	if !isSampled && overrides == snapshot.overrides {
-		return snapshot
+	if overrides := c.group.quotas.typeOverrides.Load(); overrides != snapshot.overrides {
+		c.snapshot.CompareAndSwap(snapshot, newTypeSnapshot(snapshot.typeSample, overrides))
 	}
-	sample := snapshot.typeSample
-	if isSampled {
-		sample.provisionalOverrides = nil
-	}
-	c.snapshot.CompareAndSwap(snapshot, newTypeSnapshot(sample, overrides))
 	return c.snapshot.Load()
 }
 
@@ -106,46 +100,48 @@ func (c *TypeCatalog) runReload(reload *typeReload) {
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
 	c.nextReload.Store(nil)
-	if rows, err := c.group.QueryPrimary("SET LOCAL search_path = pg_catalog; " + pg.TypeDigestSQL); err == nil {
-		_ = c.updateSnapshot(rows[0][0]) // The previous snapshot stays in use.
+	// After an error, the previous snapshot stays in use.
+	state, err := c.group.Catalog.readState()
+	if err != nil || c.isCurrent(state.Stamp) {
+		return
+	}
+	if stored := state.Stored; stored != nil && stored.IsCurrent(state.Stamp) {
+		c.updateSnapshot(stored.Stamp, state.Stamp, stored.Types)
+	} else if stamp, types, err := cellcode.ReadTypes(c.group.QueryPrimary); err == nil {
+		c.updateSnapshot(stamp, stamp, types)
 	}
 }
 
-// updateSnapshot reads the types unless the snapshot has digest, which is a result of pg.TypeDigestSQL.
-func (c *TypeCatalog) updateSnapshot(digest string) error {
+func (c *TypeCatalog) isCurrent(latest cellcode.Stamp) bool {
 	c.updateMutex.Lock()
 	defer c.updateMutex.Unlock()
-	if previous := c.snapshot.Load(); previous != nil && previous.digest == digest {
-		return nil
+	return c.stamp.IsCurrent(latest)
+}
+
+// updateSnapshot adopts the types that were read with stamp, unless the snapshot is more recent.
+func (c *TypeCatalog) updateSnapshot(stamp, latest cellcode.Stamp, types *cellcode.Types) {
+	c.updateMutex.Lock()
+	defer c.updateMutex.Unlock()
+	if !stamp.Supersedes(c.stamp, latest) {
+		return
 	}
-	rows, err := c.group.QueryPrimary("SET LOCAL search_path = pg_catalog; " + typenumber.CatalogSQL + "; " + tableLayoutsSQL)
-	if err != nil {
-		return err
+	c.stamp = stamp
+	if previous := c.snapshot.Load(); previous != nil && previous.hash == types.Hash {
+		return
 	}
-	typeRows, tableLayouts := cutTableLayouts(rows)
-	sample := typeSample{Catalog: typenumber.ParseCatalog(typeRows), digest: digest, readTime: time.Now(), tableLayouts: tableLayouts}
-	if previous := c.GetSnapshot(); previous != nil {
-		sample.provisionalOverrides = typenumber.Overrides{}
-		maps.Copy(sample.provisionalOverrides, previous.provisionalOverrides)
-		maps.Copy(sample.provisionalOverrides, sample.FindOverrides(previous.Catalog, nil, previous.mergeOverrides()))
-	}
-	c.snapshot.Store(newTypeSnapshot(sample, c.group.shares.typeOverrides.Load()))
-	return nil
+	sample := typeSample{Catalog: typenumber.ParseCatalog(types.Rows), hash: types.Hash}
+	c.snapshot.Store(newTypeSnapshot(sample, c.group.quotas.typeOverrides.Load()))
 }
 
 // typeSample is one read of a cell's types.
 type typeSample struct {
 	typenumber.Catalog
-	digest       string
-	readTime     time.Time
-	tableLayouts map[uint32]TableLayout
-	// provisionalOverrides are for the renames that this router has seen. They apply until the coordinator has sampled the cell after readTime.
-	provisionalOverrides typenumber.Overrides
+	hash int64
 }
 
 func newTypeSnapshot(sample typeSample, overrides *typenumber.Overrides) *TypeSnapshot {
 	snapshot := &TypeSnapshot{typeSample: sample, overrides: overrides, Types: map[uint32]Type{}, OIDs: map[TypeNumber]uint32{}}
-	for oid, number := range sample.AssignNumbers(snapshot.mergeOverrides()) {
+	for oid, number := range sample.AssignNumbers(*cmp.Or(overrides, &typenumber.Overrides{})) {
 		definition := sample.Definitions[oid]
 		numbered := Type{Number: number, IsArray: definition.IsArray, IsComposite: definition.Kind == "c"}
 		if definition.Kind == "d" {
@@ -158,20 +154,11 @@ func newTypeSnapshot(sample typeSample, overrides *typenumber.Overrides) *TypeSn
 
 // NumberRows returns the types in a result of typenumber.CatalogSQL, with the numbers that a later snapshot would give them.
 func (s *TypeSnapshot) NumberRows(rows [][]string) map[uint32]Type {
-	return newTypeSnapshot(typeSample{Catalog: typenumber.ParseCatalog(rows), provisionalOverrides: s.provisionalOverrides}, s.overrides).Types
+	return newTypeSnapshot(typeSample{Catalog: typenumber.ParseCatalog(rows)}, s.overrides).Types
 }
 
-func (s *TypeSnapshot) mergeOverrides() typenumber.Overrides {
-	merged := typenumber.Overrides{}
-	if s.overrides != nil {
-		maps.Copy(merged, *s.overrides)
-	}
-	maps.Copy(merged, s.provisionalOverrides)
-	return merged
-}
-
-// recordTypeOverrides applies an answer of the coordinator. It must precede recordCodeVersions, which ends provisional overrides.
-func (c *shareClient) recordTypeOverrides(encoded map[uint64]uint32) {
+// recordTypeOverrides applies an answer of the coordinator.
+func (c *quotaClient) recordTypeOverrides(encoded map[uint64]uint32) {
 	overrides := typenumber.DecodeOverrides(encoded)
 	if previous := c.typeOverrides.Load(); previous == nil || !maps.Equal(*previous, overrides) {
 		c.typeOverrides.Store(&overrides)

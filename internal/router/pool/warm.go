@@ -24,8 +24,10 @@ func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) (isIdle bool)
 	p.catalog.Refresh()
 	p.mutex.Lock()
 	count := min(workload.BackendCount, p.limits.TenantSize)
-	p.minimumSize = max(p.minimumSize, count+len(p.leased))
-	p.demand.recordValue(count)
+	// Above the base size, the tenant shares the backends of the cell's other clients.
+	p.minimumSize = max(p.minimumSize, min(count+len(p.leased), max(count, p.scaler.getBaseSize())+p.pinnedCount+p.reservedCount))
+	p.scaler.sizer.growTo(count)
+	p.meter.demand.recordValue(count)
 	p.host.reclaimBackends()
 	p.startDials()
 	isIdle = p.dialCount == 0
@@ -41,8 +43,10 @@ func (p *Pool) Warm(workload Workload, warmed map[*Backend]uint64) (isIdle bool)
 		if backend == nil {
 			return isIdle
 		}
-		warmed[backend], isIdle = workload.Version, false
-		backend.runWorkload(workload)
+		if isIdle = false; !backend.runWorkload(workload, warmed[backend] == 0) {
+			return false
+		}
+		warmed[backend] = workload.Version
 	}
 }
 
@@ -57,14 +61,32 @@ func (g *Group) CountBackends() int {
 	return len(primary.backends)
 }
 
-// takeCold takes a client's backend only if the pool is full, and the client can have no unrecorded state on it.
+// CountNeededBackends is CountBackends without those that only a short queue has opened.
+func (g *Group) CountNeededBackends() int {
+	primary, err := g.GetPrimary()
+	if err != nil {
+		return 0
+	}
+	primary.mutex.Lock()
+	defer primary.mutex.Unlock()
+	return min(len(primary.backends), max(primary.scaler.sizer.neededCount, primary.scaler.getBaseSize())+primary.reservedCount)
+}
+
+func (p *Pool) hasWaiters() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.waiterCount > 0
+}
+
+// takeCold takes a client's backend only if another client would.
 func (p *Pool) takeCold(isCold func(*Backend) bool) *Backend {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	isShared := p.isFull() || p.countSharedBackends() >= p.scaler.getBaseSize()
 	for _, backend := range slices.Concat(p.unleased, p.leased) {
-		if (backend.lease == nil || p.isFull() && backend.lease.getRisks() == 0) && isCold(backend) {
+		if (backend.lease == nil || isShared && !backend.isReserved) && isCold(backend) {
 			p.removeIdle(backend)
-			p.activateBackend(backend, p.getShare(""))
+			p.activateBackend(backend, p.getQuota(""))
 			backend.grantLease(Request{Client: &Client{Interrupt: func() {}}})
 			return backend
 		}
@@ -81,24 +103,35 @@ func (b *Backend) hasPreparedAll(workload Workload) bool {
 	return true
 }
 
-// runWorkload gives the backend up.
-func (b *Backend) runWorkload(workload Workload) {
+// runWorkload gives the backend up. It returns false if it has stopped for a waiting request.
+func (b *Backend) runWorkload(workload Workload, isFirstPass bool) (isFinished bool) {
 	for settings, statements := range workload.Statements {
 		b.needsHandOver = true
 		if b.RunHandOver(settings) != nil {
-			return
+			return true
 		}
-		// This loads the fence's language handler and its catalog entries.
-		_, err := b.Query("SELECT cellshift.is_owned(NULL)")
+		var err error
+		if !b.hasPassedFullCheck && isFirstPass {
+			// This loads the fence's language handler and its catalog entries.
+			_, err = b.Query("SELECT cellshift.is_owned(NULL)")
+		}
 		for index := 0; index < len(statements) && (err == nil || IsStatementError(err)); index++ {
-			err = b.prepareNow(statements[index])
+			if b.prepared[statements[index].Name] != nil {
+				continue
+			}
+			// Each call prepares one statement at least.
+			if err = b.prepareNow(statements[index]); err == nil && b.pool.hasWaiters() {
+				b.Relinquish()
+				return false
+			}
 		}
 		if err != nil && !IsStatementError(err) {
 			b.Discard()
-			return
+			return true
 		}
 	}
 	b.Relinquish()
+	return true
 }
 
 // IsStatementError reports whether err came from a server that keeps the connection open.

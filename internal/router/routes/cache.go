@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -50,6 +51,14 @@ type Cell struct {
 	ID       string
 	Hosts    []string
 	Database string
+	// TLS is empty unless the cell's DSN requires TLS.
+	TLS TLSOptions
+}
+
+// TLSOptions are libpq's sslmode and sslrootcert.
+type TLSOptions struct {
+	Mode                string
+	RootCertificateFile string
 }
 
 // Cache holds every route and cell. It is safe for concurrent use.
@@ -64,7 +73,7 @@ type Cache struct {
 	cancellationEnds atomic.Pointer[map[domain.CellName]time.Time]
 
 	mutex   sync.RWMutex
-	tenants map[domain.TenantKey]*Tenant
+	tenants tenantTable
 
 	loginChecks        map[domain.TenantKey]LoginCheck
 	loginChecksChanged chan struct{}
@@ -73,7 +82,7 @@ type Cache struct {
 // NewCache returns an empty cache. Watch fills it.
 func NewCache(client *apiclient.Client) *Cache {
 	cache := &Cache{
-		client: client, tenants: map[domain.TenantKey]*Tenant{},
+		client: client, tenants: tenantTable{used: map[domain.TenantKey]*Tenant{}, unused: map[domain.TenantKey]compactRoute{}},
 		loginChecks: map[domain.TenantKey]LoginCheck{}, loginChecksChanged: make(chan struct{}, 1),
 	}
 	cache.cells.Store(&map[domain.CellName]*Cell{})
@@ -99,15 +108,9 @@ func (c *Cache) ListTenants(cell domain.CellName) []*Tenant {
 func (c *Cache) ListBufferingTenants() []*Tenant { return c.filterTenants((*Route).IsBuffering) }
 
 func (c *Cache) filterTenants(isMatch func(*Route) bool) []*Tenant {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	var tenants []*Tenant
-	for _, tenant := range c.tenants {
-		if isMatch(tenant.GetRoute()) {
-			tenants = append(tenants, tenant)
-		}
-	}
-	return tenants
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.tenants.filterTenants(isMatch)
 }
 
 // GetCell returns a cell's address, or nil.
@@ -126,8 +129,14 @@ func (c *Cache) ListCells() []*Cell {
 // GetTenant returns the tenant with the given key, or nil if it is not cached.
 func (c *Cache) GetTenant(key domain.TenantKey) *Tenant {
 	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return c.tenants[key]
+	tenant := c.tenants.used[key]
+	c.mutex.RUnlock()
+	if tenant != nil {
+		return tenant
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.tenants.useTenant(key)
 }
 
 // FindTenant returns the tenant with the given key, and asks the authority if it is not cached.
@@ -169,7 +178,7 @@ func (c *Cache) startLookup(ctx context.Context, key domain.TenantKey) <-chan si
 		}
 		route := response.GetRoute()
 		// The stream can have delivered a later state of the same epoch.
-		if tenant := c.tenants[domain.TenantKey(route.GetTenant())]; tenant != nil && tenant.GetRoute().Epoch >= domain.Epoch(route.GetEpoch()) {
+		if tenant := c.tenants.useTenant(domain.TenantKey(route.GetTenant())); tenant != nil && tenant.GetRoute().Epoch >= domain.Epoch(route.GetEpoch()) {
 			tenant.resetRoute(observed, route)
 			return tenant, nil
 		}
@@ -215,7 +224,9 @@ func (c *Cache) applyUpdate(update *cellshiftv1.WatchRoutesResponse) {
 		c.updateCells(update.GetCells(), update.GetRemovedCells())
 	}
 	for _, route := range update.GetRoutes() {
-		c.updateRoute(route)
+		if !c.tenants.storeUnused(route) {
+			c.updateRoute(route)
+		}
 	}
 	for _, key := range update.GetRemovedTenants() {
 		c.removeTenant(domain.TenantKey(key))
@@ -229,7 +240,8 @@ func (c *Cache) applyUpdate(update *cellshiftv1.WatchRoutesResponse) {
 func (c *Cache) removeUnlisted(tenants map[domain.TenantKey]bool, cells map[domain.CellName]bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for key := range c.tenants {
+	maps.DeleteFunc(c.tenants.unused, func(key domain.TenantKey, _ compactRoute) bool { return !tenants[key] })
+	for key := range c.tenants.used {
 		if !tenants[key] {
 			c.removeTenant(key)
 		}
@@ -244,9 +256,10 @@ func (c *Cache) removeUnlisted(tenants map[domain.TenantKey]bool, cells map[doma
 }
 
 func (c *Cache) removeTenant(key domain.TenantKey) {
-	if tenant := c.tenants[key]; tenant != nil {
+	delete(c.tenants.unused, key)
+	if tenant := c.tenants.used[key]; tenant != nil {
 		tenant.isRemoved.Store(true)
-		delete(c.tenants, key)
+		delete(c.tenants.used, key)
 		delete(c.loginChecks, key)
 	}
 }
@@ -259,9 +272,9 @@ func (c *Cache) updateCells(addresses []*cellshiftv1.CellAddress, removed []stri
 		}
 	}
 	for _, address := range addresses {
-		name := domain.CellName(address.GetName())
-		if old := cells[name]; old == nil || old.ID != address.GetId() || old.Database != address.GetDatabase() || !slices.Equal(old.Hosts, address.GetHosts()) {
-			cells[name] = &Cell{Name: name, ID: address.GetId(), Hosts: address.GetHosts(), Database: address.GetDatabase()}
+		name, tls := domain.CellName(address.GetName()), TLSOptions{Mode: address.GetSslMode(), RootCertificateFile: address.GetSslRootCertificate()}
+		if old := cells[name]; old == nil || old.ID != address.GetId() || old.Database != address.GetDatabase() || old.TLS != tls || !slices.Equal(old.Hosts, address.GetHosts()) {
+			cells[name] = &Cell{Name: name, ID: address.GetId(), Hosts: address.GetHosts(), Database: address.GetDatabase(), TLS: tls}
 		}
 	}
 	c.cells.Store(&cells)
@@ -269,10 +282,10 @@ func (c *Cache) updateCells(addresses []*cellshiftv1.CellAddress, removed []stri
 
 func (c *Cache) updateRoute(route *cellshiftv1.Route) *Tenant {
 	key := domain.TenantKey(route.GetTenant())
-	tenant := c.tenants[key]
+	tenant := c.tenants.useTenant(key)
 	if tenant == nil {
 		tenant = &Tenant{Key: key}
-		c.tenants[key] = tenant
+		c.tenants.used[key] = tenant
 	}
 	c.recordCancellation(route)
 	tenant.applyRoute(route)

@@ -14,11 +14,11 @@ func (c *Cache) MayCancelWriter(cell domain.CellName, start time.Time) bool {
 	return start.Before((*c.cancellationEnds.Load())[cell])
 }
 
-// HasMove reports whether cell is the source or the target of a move, which announces no cancellation before its cutover. It reads every route.
+// HasMove reports whether cell is the source or the target of a move, which announces no cancellation before its cutover. It reads every route in use.
 func (c *Cache) HasMove(cell domain.CellName) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	for _, tenant := range c.tenants {
+	for _, tenant := range c.tenants.used {
 		if route := tenant.GetRoute(); route.NextCell == cell || route.NextCell != "" && route.Cell == cell {
 			return true
 		}

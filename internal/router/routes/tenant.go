@@ -10,9 +10,9 @@ import (
 	"github.com/cellshift/cellshift/internal/router/auth"
 )
 
-// holdTimeout bounds the effect of a buffering hint whose end never arrives. Without a
+// delayTimeout bounds the effect of a buffering hint whose end never arrives. Without a
 // quorum, a mover or a controller unseals the source at about this time.
-const holdTimeout = 1500 * time.Millisecond
+const delayTimeout = 1500 * time.Millisecond
 
 // cutoverBacklogDuration is how long after an attempt a queue of the tenant's requests is attributed to it.
 const cutoverBacklogDuration = 30 * time.Second
@@ -30,14 +30,14 @@ type Route struct {
 	Changed chan struct{}
 
 	// minimumEpoch is the least that Cell has while it owns the tenant. Unlike Epoch, it is never an estimate.
-	minimumEpoch domain.Epoch
-	isBuffering  bool
-	holdDeadline time.Time
+	minimumEpoch  domain.Epoch
+	isBuffering   bool
+	delayDeadline time.Time
 	// attemptEnd is when the router last saw a cutover attempt end or Cell change, or zero.
 	attemptEnd time.Time
-	// longHoldID identifies the latest hold of long transactions, which ends at longHoldDeadline.
-	longHoldID       string
-	longHoldDeadline time.Time
+	// longDelayID identifies the latest hold of long transactions, which ends at longDelayDeadline.
+	longDelayID       string
+	longDelayDeadline time.Time
 	// warmingID identifies the latest warming of NextCell's cache, which ends at warmingDeadline.
 	warmingID       string
 	warmingDeadline time.Time
@@ -62,21 +62,21 @@ func (r *Route) IsBuffering() bool { return r.isBuffering }
 
 // IsNearCutover reports whether a cutover attempt is announced, is running, or has recently ended.
 func (r *Route) IsNearCutover() bool {
-	return r.isBuffering || r.GetLongHoldDuration() > 0 || time.Since(r.attemptEnd) < cutoverBacklogDuration
+	return r.isBuffering || r.GetLongDelayDuration() > 0 || time.Since(r.attemptEnd) < cutoverBacklogDuration
 }
 
-// GetHoldDuration returns how much longer new read-write transactions should wait
+// GetDelayDuration returns how much longer new read-write transactions should wait
 // for an undecided cutover attempt. It is zero or negative if there is none.
-func (r *Route) GetHoldDuration() time.Duration {
-	if r.holdDeadline.IsZero() {
+func (r *Route) GetDelayDuration() time.Duration {
+	if r.delayDeadline.IsZero() {
 		return 0
 	}
-	return time.Until(r.holdDeadline)
+	return time.Until(r.delayDeadline)
 }
 
-// GetLongHoldDuration returns how much longer new write transactions that are expected
+// GetLongDelayDuration returns how much longer new write transactions that are expected
 // to run long should wait. It is zero or negative if they need not.
-func (r *Route) GetLongHoldDuration() time.Duration { return time.Until(r.longHoldDeadline) }
+func (r *Route) GetLongDelayDuration() time.Duration { return time.Until(r.longDelayDeadline) }
 
 // Tenant is the cache entry of one tenant. Sessions keep it, so a statement needs no lookup.
 type Tenant struct {
@@ -144,9 +144,9 @@ func (t *Tenant) applyRoute(update *cellshiftv1.Route) {
 	case route.Epoch < previous.Epoch:
 		return
 	case route.isBuffering && previous.isBuffering:
-		route.holdDeadline = previous.holdDeadline
+		route.delayDeadline = previous.delayDeadline
 	case route.isBuffering && route.NextCell != route.Cell && previous.NextCell != "":
-		route.holdDeadline = time.Now().Add(holdTimeout)
+		route.delayDeadline = time.Now().Add(delayTimeout)
 	}
 	warming := update.GetCacheWarming()
 	route.warmingID, route.warmingDeadline = warming.GetId(), time.Now().Add(time.Duration(warming.GetDurationMs())*time.Millisecond)
@@ -154,13 +154,13 @@ func (t *Tenant) applyRoute(update *cellshiftv1.Route) {
 		route.warmingDeadline = previous.warmingDeadline
 	}
 	hold := update.GetLongTransactionHold()
-	route.longHoldID = hold.GetId()
+	route.longDelayID = hold.GetId()
 	switch {
 	case previous == nil || route.Epoch > previous.Epoch:
-	case route.longHoldID == previous.longHoldID:
-		route.longHoldDeadline = previous.longHoldDeadline
+	case route.longDelayID == previous.longDelayID:
+		route.longDelayDeadline = previous.longDelayDeadline
 	default:
-		route.longHoldDeadline = time.Now().Add(time.Duration(hold.GetDurationMs()) * time.Millisecond)
+		route.longDelayDeadline = time.Now().Add(time.Duration(hold.GetDurationMs()) * time.Millisecond)
 	}
 	t.replaceRoute(route)
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -35,7 +36,17 @@ type Conn struct {
 	idleInput  []byte
 	input      []byte
 	start, end int
+	progress   atomic.Uint32
 }
+
+// Progress increases before and after each wait for input, so it is odd during one.
+type Progress uint32
+
+// IsIdleSince reports that the connection's owner has not waited for input at any time since earlier.
+func (p Progress) IsIdleSince(earlier Progress) bool { return p == earlier && p%2 == 0 }
+
+// GetProgress can be called by any goroutine.
+func (c *Conn) GetProgress() Progress { return Progress(c.progress.Load()) }
 
 var inputPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
@@ -96,7 +107,9 @@ func (c *Conn) fillInput(size int) error {
 		if c.end == len(c.input) {
 			c.resizeInput(max(bufferSize, min(size, 4*len(c.input))))
 		}
+		c.progress.Add(1)
 		count, err := c.Read(c.input[c.end:])
+		c.progress.Add(1)
 		c.end += count
 		if err != nil && c.end < size {
 			return err
@@ -201,7 +214,9 @@ func (c *Conn) FlushRequest() error {
 	}
 	c.compactInput(0)
 	var err error
+	c.progress.Add(1)
 	c.end, err = fast.exchangeBytes(c.Output, c.input)
+	c.progress.Add(1)
 	c.Output = ResetBuffer(c.Output)
 	return err
 }

@@ -14,6 +14,8 @@ import (
 // evidenceSampleRowCount bounds the values with which a convention is tested.
 const evidenceSampleRowCount = 1000
 
+const minAbbreviationLength = 3
+
 var (
 	personPattern    = regexp.MustCompile(`(^|_)(author|assignee|assigned_to|creator|editor|reviewer|approver|reporter|sender|recipient|actor|inviter|[a-z]+ed_by)$`)
 	directionPattern = regexp.MustCompile(`(_from|_to|_a|_b|_?[0-9])$`)
@@ -88,18 +90,24 @@ func (finder *referenceFinder) listCandidates(source *tenancy.UnboundTable, stem
 			addNoun(noun)
 		}
 	}
-	// default_status_id names the only table whose name ends in statuses.
-	var matches []candidate
-	for _, table := range finder.catalog.Tables {
-		if slices.ContainsFunc(listSingularForms(toSnakeCase(table.Name.Name)), func(singular string) bool {
-			return strings.HasSuffix(singular, "_"+stem[strings.LastIndex(stem, "_")+1:])
-		}) {
-			matches = append(matches, candidate{table: table})
+	noun := stem[strings.LastIndex(stem, "_")+1:]
+	addOnlyMatch := func(isMatch func(singular string) bool) {
+		// A table that has such a column itself, as team_repo has repo_id, joins the target to something else.
+		matches := slices.DeleteFunc(slices.Clone(finder.catalog.Tables), func(table *tenancy.UnboundTable) bool {
+			primary, _ := table.GetPrimaryColumn()
+			return !slices.ContainsFunc(listSingularForms(toSnakeCase(table.Name.Name)), isMatch) ||
+				slices.ContainsFunc(table.Columns, func(column tenancy.Column) bool { return column != primary && toSnakeCase(column.Name) == noun+"_id" })
+		})
+		if len(matches) == 1 {
+			candidates = append(candidates, candidate{table: matches[0]})
 		}
 	}
-	if len(matches) == 1 {
-		candidates = append(candidates, matches[0])
-	}
+	// repo_id names the only table whose name is one word that starts with repo.
+	addOnlyMatch(func(singular string) bool {
+		return len(noun) >= minAbbreviationLength && strings.HasPrefix(singular, noun) && !strings.Contains(singular, "_")
+	})
+	// default_status_id names the only table whose name ends in statuses.
+	addOnlyMatch(func(singular string) bool { return strings.HasSuffix(singular, "_"+noun) })
 	return candidates
 }
 

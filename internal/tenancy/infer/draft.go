@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // Confidence says how much of a drafted rule the catalog proves.
@@ -32,6 +32,8 @@ type Draft struct {
 	UnresolvedColumnCount int `json:"unresolved_column_count"`
 	// Sequences has the names and patterns of the sequences that need an entry under sequences.
 	Sequences []string `json:"sequences,omitempty"`
+	// UniqueKeys has the names that need an entry under unique_per_cell.
+	UniqueKeys []string `json:"unique_keys,omitempty"`
 	// Warnings describe tenant data that no tenancy file can cover.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -58,10 +60,10 @@ const draftHeader = `# A draft from "cellshift tenancy infer". Review each GUESS
 # Each UNCLASSIFIED table or sequence, and each UNRESOLVED column, blocks every move until you answer it.
 `
 
-func (inference *inference) buildDraft(globalHome string) *Draft {
+func (inference *inference) buildDraft(globalHome string, columns ColumnTargets) *Draft {
 	draft := &Draft{Warnings: inference.listWarnings()}
 	var file strings.Builder
-	file.WriteString(draftHeader)
+	file.WriteString(draftHeader + columns.formatComments())
 	for _, warning := range draft.Warnings {
 		file.WriteString(formatComment("UNSUPPORTED", warning) + "\n")
 	}
@@ -128,6 +130,9 @@ func (inference *inference) writeReferences(file *strings.Builder) (unresolvedCo
 			}
 			fields := append([]string{tenancy.FormatScalar(guessed.target.Name.String())}, guessed.formatCondition()...)
 			lines = append(lines, formatStart(guessed.column)+strings.Join(fields, ", ")+"} "+formatComment("GUESSED", guessed.guess))
+		}
+		for _, column := range current.unrelated {
+			lines = append(lines, formatStart(column)+noTable+"}")
 		}
 		unresolvedCount += len(current.unresolved)
 		for _, column := range current.unresolved {

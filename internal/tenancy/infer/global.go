@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // referrerSampleRowCount bounds the rows of each table that are read to find a shared row of several tenants.

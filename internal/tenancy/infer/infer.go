@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/cellshift/cellshift/internal/pg"
-	"github.com/cellshift/cellshift/internal/sliceutil"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // Options are the facts that a catalog does not show.
@@ -22,6 +22,8 @@ type Options struct {
 	Shared []tenancy.TableName
 	// GlobalHome is the cell that a draft with global tables names as their home. It defaults to DefaultGlobalHome.
 	GlobalHome string
+	// Columns has the target of each column of a name that has no foreign key, in all tables.
+	Columns ColumnTargets
 }
 
 // DefaultGlobalHome is the name of the first cell in the documentation.
@@ -42,6 +44,9 @@ func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Dra
 		return nil, err
 	}
 	finder := newReferenceFinder(catalog)
+	if finder.answers, err = options.Columns.findTables(catalog); err != nil {
+		return nil, err
+	}
 	if err := finder.findSubtypes(ctx, querier); err != nil {
 		return nil, err
 	}
@@ -73,7 +78,8 @@ func CreateDraft(ctx context.Context, querier pg.Querier, options Options) (*Dra
 	if err := inference.findSequences(ctx, querier); err != nil {
 		return nil, err
 	}
-	return inference.buildDraft(cmp.Or(options.GlobalHome, DefaultGlobalHome)), nil
+	draft := inference.buildDraft(cmp.Or(options.GlobalHome, DefaultGlobalHome), options.Columns)
+	return draft, draft.addUniqueKeys(ctx, querier)
 }
 
 // node is a table in the graph of references.
@@ -82,6 +88,8 @@ type node struct {
 	references []reference
 	// unresolved has the columns that are named like a reference, and have no known target.
 	unresolved []tenancy.Column
+	// unrelated has the columns that are no references, as Options.Columns says.
+	unrelated []tenancy.Column
 	// isInTenantSchema is true if the table's schema appears to belong to one tenant.
 	isInTenantSchema bool
 	// isEmptyLookupTable is true if no row supports the guess KindReference, so that the draft only suggests it.
@@ -177,7 +185,7 @@ func (inference *inference) chooseParents(current *node) {
 	slices.SortStableFunc(candidates, func(left, right reference) int {
 		return cmp.Or(
 			sliceutil.CompareBooleans(right.isMandatory(), left.isMandatory()),
-			sliceutil.CompareBooleans(left.guess != "" && left.guess != guessByName, right.guess != "" && right.guess != guessByName),
+			sliceutil.CompareBooleans(left.isIndirectGuess(), right.isIndirectGuess()),
 			sliceutil.CompareBooleans(current.endsWithNoun(left.column), current.endsWithNoun(right.column)),
 			cmp.Compare(inference.nodes[left.target].distance, inference.nodes[right.target].distance),
 			sliceutil.CompareBooleans(left.guess != "", right.guess != ""),

@@ -18,6 +18,9 @@ const typeSampleRowCount = 100000
 // guessByName is the evidence for a column that is named after its target.
 const guessByName = "column name"
 
+// guessByOption is the evidence for a column in Options.Columns.
+const guessByOption = "--column"
+
 // reference is a column that points to another table's row, by declaration or by convention.
 type reference struct {
 	column, key tenancy.Column
@@ -34,6 +37,11 @@ func (reference reference) isMandatory() bool {
 	return reference.column.NotNull && reference.typeColumn == ""
 }
 
+// isIndirectGuess is true if neither a foreign key, the column's own name nor the operator gives the target.
+func (reference reference) isIndirectGuess() bool {
+	return reference.guess != "" && reference.guess != guessByName && reference.guess != guessByOption
+}
+
 // isWeak is true if the row outlives its target, which therefore does not own it.
 func (reference reference) isWeak() bool {
 	return reference.onDelete == tenancy.ActionSetNull || reference.onDelete == tenancy.ActionSetDefault
@@ -48,6 +56,8 @@ type referenceFinder struct {
 	declaredTargets map[string]map[*tenancy.UnboundTable]int
 	// subtypes indexes the classes of single-table inheritance by their name in snake case.
 	subtypes map[string][]candidate
+	// answers has the tables of Options.Columns, and nil for a column that is no reference.
+	answers map[string]*tenancy.UnboundTable
 }
 
 func newReferenceFinder(catalog *tenancy.UnboundCatalog) *referenceFinder {
@@ -93,7 +103,21 @@ func (finder *referenceFinder) findReferences(ctx context.Context, querier pg.Qu
 	references := finder.listDeclared(source)
 	for _, column := range source.Columns {
 		stem, isIdentifier := strings.CutSuffix(toSnakeCase(column.Name), "_id")
-		if !isIdentifier || slices.ContainsFunc(source.ForeignKeys, func(key tenancy.ForeignKey) bool { return slices.Contains(key.Columns, column) }) {
+		answer, isAnswered := finder.answers[column.Name]
+		if !isIdentifier && !isAnswered || slices.ContainsFunc(source.ForeignKeys, func(key tenancy.ForeignKey) bool { return slices.Contains(key.Columns, column) }) {
+			continue
+		}
+		if primary, _ := source.GetPrimaryColumn(); isAnswered {
+			guessed := appendGuess(nil, reference{column: column, target: answer, guess: guessByOption})
+			switch {
+			case answer == nil:
+				current.unrelated = append(current.unrelated, column)
+			case answer == source && column == primary:
+			case len(guessed) == 0:
+				return fmt.Errorf("--column %s: its type in %s is %s, and %s has no primary key of one column of such a type", column.Name, source.Name, column.GetBaseType(), answer.Name)
+			default:
+				references = append(references, guessed...)
+			}
 			continue
 		}
 		typeIndex := slices.IndexFunc(source.Columns, func(other tenancy.Column) bool { return toSnakeCase(other.Name) == stem+"_type" })

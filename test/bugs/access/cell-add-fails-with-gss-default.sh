@@ -3,7 +3,7 @@
 # Expected (docs/privileges.md): `cell add` succeeds, and the cell's role has REPLICATION instead of the replication role.
 # CONTROL=1 rejects the other roles. The case requires a server with GSSAPI, such as Debian's.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../documented/helpers.bash"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
 start_cluster
 create_fixture
 default_method=gss
@@ -12,6 +12,6 @@ printf '%s\n' 'host all postgres,app,cellshift_cell_app all scram-sha-256' "host
 has_result "$CELL_1_DSN" "SELECT count(error) FROM pg_hba_file_rules" 0 || exit
 run_sql "$CELL_1_DSN" "SELECT pg_reload_conf(), pg_sleep(1)" >/dev/null || exit
 printf '%s\n' 'root: {table: public.org, key: id}' 'default_columns: [org]' 'tables:' '  public.note: {parent: {column: proj, table: public.proj}}' >"$work_directory/tenancy.yaml"
-cellshift tenancy apply "$work_directory/tenancy.yaml" >/dev/null || exit
+apply_tenancy "$work_directory/tenancy.yaml" >/dev/null || exit
 cellshift cell add cell-1 --dsn "$CELL_1_DSN" || record_failure "cell add is refused"
 finish_case

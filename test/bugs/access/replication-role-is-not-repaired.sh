@@ -4,7 +4,7 @@
 # TRIGGER=hba (default) narrows pg_hba.conf to the superuser, the application and the cell's role. TRIGGER=password and TRIGGER=drop change the role.
 # CONTROL=1 also admits the replication role, and does not change it.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../documented/helpers.bash"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
 start_cluster
 create_fixture
 register_cells

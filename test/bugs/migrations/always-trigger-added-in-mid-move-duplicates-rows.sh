@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# B1, B5, M2: a migration adds an ENABLE ALWAYS audit trigger during a move, and the tenant writes once. The cutover waits until the operator
+# A migration adds an ENABLE ALWAYS audit trigger during a move, and the tenant writes once. The cutover waits until the operator
 # makes it an ordinary trigger. The write must then have one audit row. CONTROL=1 adds an ordinary trigger.
 . "$(dirname "$0")/../lib.sh"
 start_cluster
@@ -16,7 +16,7 @@ run_on_router "INSERT INTO proj(id, org, path) VALUES (10, 1, 'new')" || exit
 deadline=$((SECONDS + 15)) # A mover may also spool the row.
 until [ "$(run_on_target "SELECT count(*) FROM proj WHERE id = 10")" = 1 ] || ((SECONDS > deadline)); do sleep 0.1; done
 
-cellshift move cutover 1 --timeout 10s >/dev/null 2>&1 || echo "waiting for: $(get_move_field waiting_for)"
+request_lasting_cutover 1 10s >/dev/null 2>&1 || echo "waiting for: $(get_move_field waiting_for)"
 run_on_cells "ALTER TABLE proj ENABLE TRIGGER record_audit"
 require_phase moved
 expect_equal "audit rows of the write" 1 "$(run_on_router "SELECT count(*) FROM audit WHERE org = 1")"

@@ -3,7 +3,7 @@
 # Expected: the migration succeeds.
 # CONTROL=1 purges the old copy first.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../sharing/global_fixture.bash"
+. "$(dirname "$0")/../support/global_fixture.bash"
 start_cluster
 create_fixture
 run_on_cells "ALTER TABLE note DROP CONSTRAINT note_proj_fkey, ADD FOREIGN KEY (proj) REFERENCES proj ON UPDATE CASCADE DEFERRABLE"

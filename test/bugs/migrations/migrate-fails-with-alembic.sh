@@ -4,7 +4,7 @@
 # Expected: both runs succeed.
 # CONTROL=1 omits the move, and runs the same commands on each cell without `cellshift migrate`.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../documented/helpers.bash"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
 "$PYTHON" -c 'import alembic, asyncpg' || exit
 start_cluster
 create_fixture

@@ -4,8 +4,8 @@
 # Expected: the command exits with 1, or both tenants are migrated.
 # CONTROL=1 gives Django the host and port of PGHOST and PGPORT.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../documented/helpers.bash"
-. "$(dirname "$0")/../field/django_project.bash"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
+. "$(dirname "$0")/../support/django_project.bash"
 start_cluster
 create_django_project
 { cellshift move start 2 --to cell-2 --wait --timeout 60s && cellshift move purge 2; } >/dev/null 2>&1 || exit

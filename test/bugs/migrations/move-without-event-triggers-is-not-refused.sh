@@ -2,7 +2,7 @@
 # The cells are added with a role without superuser, so they have no event triggers. Expected: the move is refused until both cells have them,
 # and the old cell then refuses a row in a new table, and an empty column with the name of the tenant column.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/common.bash"
+. "$(dirname "$0")/../support/migrations.bash"
 start_cluster
 create_fixture
 superuser_dsns=("$CELL_1_DSN" "$CELL_2_DSN")

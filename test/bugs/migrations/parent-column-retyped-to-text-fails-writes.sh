@@ -4,7 +4,7 @@
 # Expected: the migration succeeds.
 # CONTROL=1 retypes the column to integer.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../sharing/global_fixture.bash"
+. "$(dirname "$0")/../support/global_fixture.bash"
 column_type=text
 [ "${CONTROL:-0}" = 1 ] && column_type=integer
 start_cluster

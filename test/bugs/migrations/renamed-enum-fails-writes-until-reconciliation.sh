@@ -2,7 +2,7 @@
 # Tenant 1 has moved away. The application renames an enum type and an enum label that a `when` uses, and tenant 2 writes before the next reconciliation.
 # The controller is suspended, so that no reconciliation precedes the writes. Expected: both succeed. CONTROL=1 renames a type and a label that no `when` uses.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../documented/helpers.bash"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
 start_cluster
 create_fixture
 run_on_cells "CREATE TYPE upload_kind AS ENUM ('PROJ', 'NOTE'); CREATE TYPE event_kind AS ENUM ('PROJ', 'NOTE', 'OTHER'); CREATE TYPE color AS ENUM ('red');

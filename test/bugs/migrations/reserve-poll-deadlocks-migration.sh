@@ -2,7 +2,7 @@
 # A migration widens two serial keys in one transaction, with other work between them.
 # Expected: it commits. CONTROL=1 stops the controller, which polls the sequences.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../documented/helpers.bash"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
 start_cluster
 create_fixture
 run_on_cells "CREATE TABLE issue(id serial PRIMARY KEY, org int NOT NULL); CREATE TABLE label(id serial PRIMARY KEY, org int NOT NULL)"

@@ -2,8 +2,8 @@
 # An audit trigger on the target is ENABLE ALWAYS for one round, and is an ordinary trigger again before the mover's restarted run checks the triggers.
 # A suspension of the mover ensures that order. Expected: each write has one audit row after the cutover. CONTROL=1 keeps the trigger ordinary.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../documented/helpers.bash"
-. "$(dirname "$0")/../documented/failpoints.bash"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
+. "$(dirname "$0")/../support/failpoints.bash"
 start_cluster
 create_fixture
 run_on_cells "CREATE TABLE audit(id bigserial PRIMARY KEY, org int NOT NULL, path text);

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# T21, G8: two tenants of different cells move to one target, and each writes the same value of a DEFERRABLE unique constraint. One round is delayed
+# Two tenants of different cells move to one target, and each writes the same value of a DEFERRABLE unique constraint. One round is delayed
 # before its commit. One of the moves must stop, as it does if the rounds do not overlap (CONTROL=1).
 . "$(dirname "$0")/../lib.sh"
 start_cluster --cells 3

@@ -2,7 +2,7 @@
 # The target applies a round slowly, as under overload, while a cutover is requested. A check constraint delays the mover until the script releases a lock.
 # Expected: `waiting_for` gives a reason, and the move then completes.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../documented/helpers.bash"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
 start_cluster
 create_fixture
 run_on_cells "CREATE FUNCTION delay_write(n int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN

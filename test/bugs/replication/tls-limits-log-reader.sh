@@ -3,7 +3,7 @@
 # Expected: the cutover follows within 45 s of the last write.
 # CONTROL=1 keeps sslmode=disable in the DSNs.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../documented/helpers.bash"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
 start_cluster
 for cell in cell-1 cell-2; do
   data_directory=$cluster_directory/$cell/data

@@ -4,7 +4,7 @@ const { Pool } = require('pg');
 
 async function main() {
   const tenant = process.env.TENANT;
-  const pool = new Pool({ max: 2 });
+  const pool = new Pool({ max: 2, options: '-c cellshift.session_tenant=on' });
   let count = 0;
   for (let isRunning = true; isRunning; ) {
     const client = await pool.connect();

@@ -10,7 +10,7 @@ from psycopg.types.enum import EnumInfo, register_enum
 Mood = enum.Enum("Mood", ["calm", "busy"])
 tenant = int(os.environ["TENANT"])
 
-with psycopg.connect(autocommit=True) as conn:
+with psycopg.connect(autocommit=True, options="-c cellshift.session_tenant=on") as conn:
     register_enum(EnumInfo.fetch(conn, "mood"), conn, Mood)
     conn.execute(sql.SQL("SET cellshift.tenant = {}").format(str(tenant)))
     count, is_running = 0, True

@@ -1,7 +1,7 @@
 # ActiveRecord: its set-up queries run without a tenant. The small statement limit makes it send DEALLOCATE.
 require "active_record"
 
-ActiveRecord::Base.establish_connection(adapter: "postgresql", database: "app", statement_limit: 1)
+ActiveRecord::Base.establish_connection(adapter: "postgresql", database: "app", statement_limit: 1, options: "-c cellshift.session_tenant=on")
 class Org < ActiveRecord::Base; end
 class Event < ActiveRecord::Base; end
 

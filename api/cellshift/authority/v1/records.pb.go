@@ -703,7 +703,9 @@ type Job struct {
 	// Plan.target_peak_wal_bytes, if the move has checked the target's capacity.
 	TargetPeakWalBytes int64 `protobuf:"varint,71,opt,name=target_peak_wal_bytes,json=targetPeakWalBytes,proto3" json:"target_peak_wal_bytes,omitempty"`
 	// The admission has begun to create an isolated cell. While needs_admission is set too, no migration begins.
-	IsIsolating   bool `protobuf:"varint,72,opt,name=is_isolating,json=isIsolating,proto3" json:"is_isolating,omitempty"`
+	IsIsolating bool `protobuf:"varint,72,opt,name=is_isolating,json=isIsolating,proto3" json:"is_isolating,omitempty"`
+	// A release whose preflight checks the application's roles has admitted the job.
+	ChecksRoles   bool `protobuf:"varint,73,opt,name=checks_roles,json=checksRoles,proto3" json:"checks_roles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +869,13 @@ func (x *Job) GetTargetPeakWalBytes() int64 {
 func (x *Job) GetIsIsolating() bool {
 	if x != nil {
 		return x.IsIsolating
+	}
+	return false
+}
+
+func (x *Job) GetChecksRoles() bool {
+	if x != nil {
+		return x.ChecksRoles
 	}
 	return false
 }
@@ -1174,8 +1183,9 @@ type Mover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *MoverId               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Without per-table progress.
-	Progress      []*v1.Progress `protobuf:"bytes,2,rep,name=progress,proto3" json:"progress,omitempty"`
-	ObservedCells []string       `protobuf:"bytes,30,rep,name=observed_cells,json=observedCells,proto3" json:"observed_cells,omitempty"`
+	Progress      []*v1.Progress       `protobuf:"bytes,2,rep,name=progress,proto3" json:"progress,omitempty"`
+	ObservedCells []string             `protobuf:"bytes,30,rep,name=observed_cells,json=observedCells,proto3" json:"observed_cells,omitempty"`
+	Connectivity  *v1.CellConnectivity `protobuf:"bytes,80,opt,name=connectivity,proto3" json:"connectivity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1237,13 @@ func (x *Mover) GetProgress() []*v1.Progress {
 func (x *Mover) GetObservedCells() []string {
 	if x != nil {
 		return x.ObservedCells
+	}
+	return nil
+}
+
+func (x *Mover) GetConnectivity() *v1.CellConnectivity {
+	if x != nil {
+		return x.Connectivity
 	}
 	return nil
 }
@@ -1429,6 +1446,51 @@ func (x *LatencyReport) GetCells() []*v1.CellLatency {
 	return nil
 }
 
+// ProcessReport has the movers and routers that have called one controller.
+type ProcessReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Processes     []*v1.Process          `protobuf:"bytes,1,rep,name=processes,proto3" json:"processes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessReport) Reset() {
+	*x = ProcessReport{}
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessReport) ProtoMessage() {}
+
+func (x *ProcessReport) ProtoReflect() protoreflect.Message {
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
+func (*ProcessReport) Descriptor() ([]byte, []int) {
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ProcessReport) GetProcesses() []*v1.Process {
+	if x != nil {
+		return x.Processes
+	}
+	return nil
+}
+
 type MoverDrain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Draining      bool                   `protobuf:"varint,1,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -1438,7 +1500,7 @@ type MoverDrain struct {
 
 func (x *MoverDrain) Reset() {
 	*x = MoverDrain{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1512,7 @@ func (x *MoverDrain) String() string {
 func (*MoverDrain) ProtoMessage() {}
 
 func (x *MoverDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[15]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1525,7 @@ func (x *MoverDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoverDrain.ProtoReflect.Descriptor instead.
 func (*MoverDrain) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoverDrain) GetDraining() bool {
@@ -1482,7 +1544,7 @@ type TableProgressList struct {
 
 func (x *TableProgressList) Reset() {
 	*x = TableProgressList{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1556,7 @@ func (x *TableProgressList) String() string {
 func (*TableProgressList) ProtoMessage() {}
 
 func (x *TableProgressList) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[16]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1569,7 @@ func (x *TableProgressList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableProgressList.ProtoReflect.Descriptor instead.
 func (*TableProgressList) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TableProgressList) GetTables() []*v1.TableProgress {
@@ -1536,7 +1598,7 @@ type PlanJob struct {
 
 func (x *PlanJob) Reset() {
 	*x = PlanJob{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1610,7 @@ func (x *PlanJob) String() string {
 func (*PlanJob) ProtoMessage() {}
 
 func (x *PlanJob) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[17]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1623,7 @@ func (x *PlanJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanJob.ProtoReflect.Descriptor instead.
 func (*PlanJob) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlanJob) GetTenant() string {
@@ -1645,7 +1707,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1719,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[18]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1732,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Coordinator) GetIncarnation() string {
@@ -1705,13 +1767,15 @@ type CellStatus struct {
 	// By tenant.
 	UnguardedWrites map[string]*UnguardedWrite `protobuf:"bytes,50,rep,name=unguarded_writes,json=unguardedWrites,proto3" json:"unguarded_writes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	GlobalTables    *v1.GlobalTablesStatus     `protobuf:"bytes,70,opt,name=global_tables,json=globalTables,proto3" json:"global_tables,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The coordinator has lost its session, and has no new one yet. The other controllers then probe the cell.
+	IsDisconnected bool `protobuf:"varint,80,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1787,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[19]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1800,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CellStatus) GetReachable() bool {
@@ -1823,6 +1887,13 @@ func (x *CellStatus) GetGlobalTables() *v1.GlobalTablesStatus {
 	return nil
 }
 
+func (x *CellStatus) GetIsDisconnected() bool {
+	if x != nil {
+		return x.IsDisconnected
+	}
+	return false
+}
+
 // UnguardedWrite is a recent write by a session that has not named the tenant to the guard.
 type UnguardedWrite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1835,7 +1906,7 @@ type UnguardedWrite struct {
 
 func (x *UnguardedWrite) Reset() {
 	*x = UnguardedWrite{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1918,7 @@ func (x *UnguardedWrite) String() string {
 func (*UnguardedWrite) ProtoMessage() {}
 
 func (x *UnguardedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[20]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1931,7 @@ func (x *UnguardedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnguardedWrite.ProtoReflect.Descriptor instead.
 func (*UnguardedWrite) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UnguardedWrite) GetIsRefused() bool {
@@ -1893,7 +1964,7 @@ type FleetStatus struct {
 
 func (x *FleetStatus) Reset() {
 	*x = FleetStatus{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[21]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1976,7 @@ func (x *FleetStatus) String() string {
 func (*FleetStatus) ProtoMessage() {}
 
 func (x *FleetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[21]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1989,7 @@ func (x *FleetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStatus.ProtoReflect.Descriptor instead.
 func (*FleetStatus) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FleetStatus) GetCells() map[string]*CellStatus {
@@ -1947,7 +2018,7 @@ type PhaseEvent struct {
 
 func (x *PhaseEvent) Reset() {
 	*x = PhaseEvent{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[22]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2030,7 @@ func (x *PhaseEvent) String() string {
 func (*PhaseEvent) ProtoMessage() {}
 
 func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[22]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2043,7 @@ func (x *PhaseEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseEvent.ProtoReflect.Descriptor instead.
 func (*PhaseEvent) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PhaseEvent) GetId() string {
@@ -2048,7 +2119,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[23]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2131,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[23]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2144,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Watermark) GetCounter() int64 {
@@ -2100,7 +2171,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[24]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2183,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_cellshift_authority_v1_records_proto_msgTypes[24]
+	mi := &file_cellshift_authority_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2196,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_cellshift_authority_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Backup) GetFormatVersion() int32 {
@@ -2242,7 +2313,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"?\n" +
 	"\aMoverId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\xe7\x05\n" +
+	"\vincarnation\x18\x02 \x01(\tR\vincarnation\"\x8a\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.cellshift.authority.v1.JobKindR\x04kind\x12\x16\n" +
@@ -2268,7 +2339,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\x15long_transaction_hold\x18\x1e \x01(\v2!.cellshift.v1.LongTransactionHoldR\x13longTransactionHold\x12?\n" +
 	"\rcache_warming\x182 \x01(\v2\x1a.cellshift.v1.CacheWarmingR\fcacheWarming\x121\n" +
 	"\x15target_peak_wal_bytes\x18G \x01(\x03R\x12targetPeakWalBytes\x12!\n" +
-	"\fis_isolating\x18H \x01(\bR\visIsolating\"\xeb\x01\n" +
+	"\fis_isolating\x18H \x01(\bR\visIsolating\x12!\n" +
+	"\fchecks_roles\x18I \x01(\bR\vchecksRoles\"\xeb\x01\n" +
 	"\aCutover\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x03R\aattempt\x12<\n" +
 	"\bdecision\x18\x02 \x01(\x0e2 .cellshift.authority.v1.DecisionR\bdecision\x12\x18\n" +
@@ -2291,11 +2363,12 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12!\n" +
 	"\fcompleted_id\x18\x03 \x01(\tR\vcompletedId\x12\x14\n" +
-	"\x05cells\x18\x04 \x03(\tR\x05cells\"\x93\x01\n" +
+	"\x05cells\x18\x04 \x03(\tR\x05cells\"\xd7\x01\n" +
 	"\x05Mover\x12/\n" +
 	"\x02id\x18\x01 \x01(\v2\x1f.cellshift.authority.v1.MoverIdR\x02id\x122\n" +
 	"\bprogress\x18\x02 \x03(\v2\x16.cellshift.v1.ProgressR\bprogress\x12%\n" +
-	"\x0eobserved_cells\x18\x1e \x03(\tR\robservedCells\"]\n" +
+	"\x0eobserved_cells\x18\x1e \x03(\tR\robservedCells\x12B\n" +
+	"\fconnectivity\x18P \x01(\v2\x1e.cellshift.v1.CellConnectivityR\fconnectivity\"]\n" +
 	"\x06Router\x12\x1e\n" +
 	"\n" +
 	"registered\x18\x01 \x01(\bR\n" +
@@ -2312,7 +2385,9 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\vprocess_ids\x18\x02 \x03(\rR\n" +
 	"processIds\"@\n" +
 	"\rLatencyReport\x12/\n" +
-	"\x05cells\x18\x01 \x03(\v2\x19.cellshift.v1.CellLatencyR\x05cells\"(\n" +
+	"\x05cells\x18\x01 \x03(\v2\x19.cellshift.v1.CellLatencyR\x05cells\"D\n" +
+	"\rProcessReport\x123\n" +
+	"\tprocesses\x18\x01 \x03(\v2\x15.cellshift.v1.ProcessR\tprocesses\"(\n" +
 	"\n" +
 	"MoverDrain\x12\x1a\n" +
 	"\bdraining\x18\x01 \x01(\bR\bdraining\"H\n" +
@@ -2334,7 +2409,7 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	" \x01(\tR\x05error\"I\n" +
 	"\vCoordinator\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x18\n" +
-	"\arenewal\x18\x02 \x01(\x03R\arenewal\"\xb8\x05\n" +
+	"\arenewal\x18\x02 \x01(\x03R\arenewal\"\xe1\x05\n" +
 	"\n" +
 	"CellStatus\x12\x1c\n" +
 	"\treachable\x18\x01 \x01(\bR\treachable\x12\x14\n" +
@@ -2350,7 +2425,8 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\rprimary_hosts\x18\t \x03(\tR\fprimaryHosts\x12?\n" +
 	"\vconnections\x18\x15 \x01(\v2\x1d.cellshift.v1.CellConnectionsR\vconnections\x12b\n" +
 	"\x10unguarded_writes\x182 \x03(\v27.cellshift.authority.v1.CellStatus.UnguardedWritesEntryR\x0funguardedWrites\x12E\n" +
-	"\rglobal_tables\x18F \x01(\v2 .cellshift.v1.GlobalTablesStatusR\fglobalTables\x1aj\n" +
+	"\rglobal_tables\x18F \x01(\v2 .cellshift.v1.GlobalTablesStatusR\fglobalTables\x12'\n" +
+	"\x0fis_disconnected\x18P \x01(\bR\x0eisDisconnected\x1aj\n" +
 	"\x14UnguardedWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
 	"\x05value\x18\x02 \x01(\v2&.cellshift.authority.v1.UnguardedWriteR\x05value:\x028\x01\"y\n" +
@@ -2432,7 +2508,7 @@ func file_cellshift_authority_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_cellshift_authority_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_cellshift_authority_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(JobKind)(0),                   // 0: cellshift.authority.v1.JobKind
 	(Decision)(0),                  // 1: cellshift.authority.v1.Decision
@@ -2452,96 +2528,101 @@ var file_cellshift_authority_v1_records_proto_goTypes = []any{
 	(*CellShares)(nil),             // 15: cellshift.authority.v1.CellShares
 	(*RouterShare)(nil),            // 16: cellshift.authority.v1.RouterShare
 	(*LatencyReport)(nil),          // 17: cellshift.authority.v1.LatencyReport
-	(*MoverDrain)(nil),             // 18: cellshift.authority.v1.MoverDrain
-	(*TableProgressList)(nil),      // 19: cellshift.authority.v1.TableProgressList
-	(*PlanJob)(nil),                // 20: cellshift.authority.v1.PlanJob
-	(*Coordinator)(nil),            // 21: cellshift.authority.v1.Coordinator
-	(*CellStatus)(nil),             // 22: cellshift.authority.v1.CellStatus
-	(*UnguardedWrite)(nil),         // 23: cellshift.authority.v1.UnguardedWrite
-	(*FleetStatus)(nil),            // 24: cellshift.authority.v1.FleetStatus
-	(*PhaseEvent)(nil),             // 25: cellshift.authority.v1.PhaseEvent
-	(*Watermark)(nil),              // 26: cellshift.authority.v1.Watermark
-	(*Backup)(nil),                 // 27: cellshift.authority.v1.Backup
-	nil,                            // 28: cellshift.authority.v1.CellShares.RoutersEntry
-	nil,                            // 29: cellshift.authority.v1.CellStatus.UnguardedWritesEntry
-	nil,                            // 30: cellshift.authority.v1.FleetStatus.CellsEntry
-	nil,                            // 31: cellshift.authority.v1.Backup.TenantsEntry
-	nil,                            // 32: cellshift.authority.v1.Backup.CellsEntry
-	nil,                            // 33: cellshift.authority.v1.Backup.AuditEventsEntry
-	nil,                            // 34: cellshift.authority.v1.Backup.EarlierMovesEntry
-	(*v1.Move)(nil),                // 35: cellshift.v1.Move
-	(*v1.CopyAudit)(nil),           // 36: cellshift.v1.CopyAudit
-	(*timestamppb.Timestamp)(nil),  // 37: google.protobuf.Timestamp
-	(v1.Phase)(0),                  // 38: cellshift.v1.Phase
-	(*v1.LongTransactionHold)(nil), // 39: cellshift.v1.LongTransactionHold
-	(*v1.CacheWarming)(nil),        // 40: cellshift.v1.CacheWarming
-	(*durationpb.Duration)(nil),    // 41: google.protobuf.Duration
-	(*v1.CellAddress)(nil),         // 42: cellshift.v1.CellAddress
-	(*v1.Progress)(nil),            // 43: cellshift.v1.Progress
-	(*v1.LoginResult)(nil),         // 44: cellshift.v1.LoginResult
-	(*v1.CellLatency)(nil),         // 45: cellshift.v1.CellLatency
-	(*v1.TableProgress)(nil),       // 46: cellshift.v1.TableProgress
-	(v1.CollisionPolicy)(0),        // 47: cellshift.v1.CollisionPolicy
-	(*v1.Plan)(nil),                // 48: cellshift.v1.Plan
-	(*v1.CellConnections)(nil),     // 49: cellshift.v1.CellConnections
-	(*v1.GlobalTablesStatus)(nil),  // 50: cellshift.v1.GlobalTablesStatus
-	(*v1.Settings)(nil),            // 51: cellshift.v1.Settings
-	(*v1.TypeOverrides)(nil),       // 52: cellshift.v1.TypeOverrides
-	(*v1.AuditEvent)(nil),          // 53: cellshift.v1.AuditEvent
+	(*ProcessReport)(nil),          // 18: cellshift.authority.v1.ProcessReport
+	(*MoverDrain)(nil),             // 19: cellshift.authority.v1.MoverDrain
+	(*TableProgressList)(nil),      // 20: cellshift.authority.v1.TableProgressList
+	(*PlanJob)(nil),                // 21: cellshift.authority.v1.PlanJob
+	(*Coordinator)(nil),            // 22: cellshift.authority.v1.Coordinator
+	(*CellStatus)(nil),             // 23: cellshift.authority.v1.CellStatus
+	(*UnguardedWrite)(nil),         // 24: cellshift.authority.v1.UnguardedWrite
+	(*FleetStatus)(nil),            // 25: cellshift.authority.v1.FleetStatus
+	(*PhaseEvent)(nil),             // 26: cellshift.authority.v1.PhaseEvent
+	(*Watermark)(nil),              // 27: cellshift.authority.v1.Watermark
+	(*Backup)(nil),                 // 28: cellshift.authority.v1.Backup
+	nil,                            // 29: cellshift.authority.v1.CellShares.RoutersEntry
+	nil,                            // 30: cellshift.authority.v1.CellStatus.UnguardedWritesEntry
+	nil,                            // 31: cellshift.authority.v1.FleetStatus.CellsEntry
+	nil,                            // 32: cellshift.authority.v1.Backup.TenantsEntry
+	nil,                            // 33: cellshift.authority.v1.Backup.CellsEntry
+	nil,                            // 34: cellshift.authority.v1.Backup.AuditEventsEntry
+	nil,                            // 35: cellshift.authority.v1.Backup.EarlierMovesEntry
+	(*v1.Move)(nil),                // 36: cellshift.v1.Move
+	(*v1.CopyAudit)(nil),           // 37: cellshift.v1.CopyAudit
+	(*timestamppb.Timestamp)(nil),  // 38: google.protobuf.Timestamp
+	(v1.Phase)(0),                  // 39: cellshift.v1.Phase
+	(*v1.LongTransactionHold)(nil), // 40: cellshift.v1.LongTransactionHold
+	(*v1.CacheWarming)(nil),        // 41: cellshift.v1.CacheWarming
+	(*durationpb.Duration)(nil),    // 42: google.protobuf.Duration
+	(*v1.CellAddress)(nil),         // 43: cellshift.v1.CellAddress
+	(*v1.Progress)(nil),            // 44: cellshift.v1.Progress
+	(*v1.CellConnectivity)(nil),    // 45: cellshift.v1.CellConnectivity
+	(*v1.LoginResult)(nil),         // 46: cellshift.v1.LoginResult
+	(*v1.CellLatency)(nil),         // 47: cellshift.v1.CellLatency
+	(*v1.Process)(nil),             // 48: cellshift.v1.Process
+	(*v1.TableProgress)(nil),       // 49: cellshift.v1.TableProgress
+	(v1.CollisionPolicy)(0),        // 50: cellshift.v1.CollisionPolicy
+	(*v1.Plan)(nil),                // 51: cellshift.v1.Plan
+	(*v1.CellConnections)(nil),     // 52: cellshift.v1.CellConnections
+	(*v1.GlobalTablesStatus)(nil),  // 53: cellshift.v1.GlobalTablesStatus
+	(*v1.Settings)(nil),            // 54: cellshift.v1.Settings
+	(*v1.TypeOverrides)(nil),       // 55: cellshift.v1.TypeOverrides
+	(*v1.AuditEvent)(nil),          // 56: cellshift.v1.AuditEvent
 }
 var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
-	35, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
+	36, // 0: cellshift.authority.v1.Tenant.move:type_name -> cellshift.v1.Move
 	8,  // 1: cellshift.authority.v1.Tenant.job:type_name -> cellshift.authority.v1.Job
 	9,  // 2: cellshift.authority.v1.Tenant.cutover:type_name -> cellshift.authority.v1.Cutover
-	36, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
+	37, // 3: cellshift.authority.v1.Tenant.copy_audits:type_name -> cellshift.v1.CopyAudit
 	5,  // 4: cellshift.authority.v1.Tenant.arrival:type_name -> cellshift.authority.v1.Arrival
-	37, // 5: cellshift.authority.v1.Tenant.retention_end_time:type_name -> google.protobuf.Timestamp
+	38, // 5: cellshift.authority.v1.Tenant.retention_end_time:type_name -> google.protobuf.Timestamp
 	0,  // 6: cellshift.authority.v1.Job.kind:type_name -> cellshift.authority.v1.JobKind
 	7,  // 7: cellshift.authority.v1.Job.mover:type_name -> cellshift.authority.v1.MoverId
-	38, // 8: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
-	39, // 9: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
-	40, // 10: cellshift.authority.v1.Job.cache_warming:type_name -> cellshift.v1.CacheWarming
+	39, // 8: cellshift.authority.v1.Job.phase:type_name -> cellshift.v1.Phase
+	40, // 9: cellshift.authority.v1.Job.long_transaction_hold:type_name -> cellshift.v1.LongTransactionHold
+	41, // 10: cellshift.authority.v1.Job.cache_warming:type_name -> cellshift.v1.CacheWarming
 	1,  // 11: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
-	41, // 12: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
-	42, // 13: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	42, // 12: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
+	43, // 13: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
 	2,  // 14: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
-	37, // 15: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
+	38, // 15: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
 	7,  // 16: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
-	43, // 17: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
-	44, // 18: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
-	28, // 19: cellshift.authority.v1.CellShares.routers:type_name -> cellshift.authority.v1.CellShares.RoutersEntry
-	45, // 20: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
-	46, // 21: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
-	47, // 22: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	7,  // 23: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
-	48, // 24: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
-	49, // 25: cellshift.authority.v1.CellStatus.connections:type_name -> cellshift.v1.CellConnections
-	29, // 26: cellshift.authority.v1.CellStatus.unguarded_writes:type_name -> cellshift.authority.v1.CellStatus.UnguardedWritesEntry
-	50, // 27: cellshift.authority.v1.CellStatus.global_tables:type_name -> cellshift.v1.GlobalTablesStatus
-	37, // 28: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
-	30, // 29: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	38, // 30: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	37, // 31: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	31, // 32: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	32, // 33: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	11, // 34: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	11, // 35: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	51, // 36: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	33, // 37: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	34, // 38: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	52, // 39: cellshift.authority.v1.Backup.type_overrides:type_name -> cellshift.v1.TypeOverrides
-	16, // 40: cellshift.authority.v1.CellShares.RoutersEntry.value:type_name -> cellshift.authority.v1.RouterShare
-	23, // 41: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
-	22, // 42: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 43: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	10, // 44: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	53, // 45: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	35, // 46: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	44, // 17: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
+	45, // 18: cellshift.authority.v1.Mover.connectivity:type_name -> cellshift.v1.CellConnectivity
+	46, // 19: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
+	29, // 20: cellshift.authority.v1.CellShares.routers:type_name -> cellshift.authority.v1.CellShares.RoutersEntry
+	47, // 21: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
+	48, // 22: cellshift.authority.v1.ProcessReport.processes:type_name -> cellshift.v1.Process
+	49, // 23: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
+	50, // 24: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	7,  // 25: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
+	51, // 26: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
+	52, // 27: cellshift.authority.v1.CellStatus.connections:type_name -> cellshift.v1.CellConnections
+	30, // 28: cellshift.authority.v1.CellStatus.unguarded_writes:type_name -> cellshift.authority.v1.CellStatus.UnguardedWritesEntry
+	53, // 29: cellshift.authority.v1.CellStatus.global_tables:type_name -> cellshift.v1.GlobalTablesStatus
+	38, // 30: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
+	31, // 31: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	39, // 32: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	38, // 33: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	32, // 34: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	33, // 35: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	11, // 36: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	11, // 37: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	54, // 38: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	34, // 39: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	35, // 40: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	55, // 41: cellshift.authority.v1.Backup.type_overrides:type_name -> cellshift.v1.TypeOverrides
+	16, // 42: cellshift.authority.v1.CellShares.RoutersEntry.value:type_name -> cellshift.authority.v1.RouterShare
+	24, // 43: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
+	23, // 44: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 45: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	10, // 46: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	56, // 47: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	36, // 48: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }
@@ -2555,7 +2636,7 @@ func file_cellshift_authority_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cellshift_authority_v1_records_proto_rawDesc), len(file_cellshift_authority_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

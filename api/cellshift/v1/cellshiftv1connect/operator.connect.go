@@ -42,6 +42,12 @@ const (
 	// OperatorServiceGetTenancyProcedure is the fully-qualified name of the OperatorService's
 	// GetTenancy RPC.
 	OperatorServiceGetTenancyProcedure = "/cellshift.v1.OperatorService/GetTenancy"
+	// OperatorServicePlanCellProcedure is the fully-qualified name of the OperatorService's PlanCell
+	// RPC.
+	OperatorServicePlanCellProcedure = "/cellshift.v1.OperatorService/PlanCell"
+	// OperatorServiceProvisionCellProcedure is the fully-qualified name of the OperatorService's
+	// ProvisionCell RPC.
+	OperatorServiceProvisionCellProcedure = "/cellshift.v1.OperatorService/ProvisionCell"
 	// OperatorServiceAddCellProcedure is the fully-qualified name of the OperatorService's AddCell RPC.
 	OperatorServiceAddCellProcedure = "/cellshift.v1.OperatorService/AddCell"
 	// OperatorServicePlanSequenceJumpsProcedure is the fully-qualified name of the OperatorService's
@@ -56,6 +62,9 @@ const (
 	// OperatorServiceDrainCellProcedure is the fully-qualified name of the OperatorService's DrainCell
 	// RPC.
 	OperatorServiceDrainCellProcedure = "/cellshift.v1.OperatorService/DrainCell"
+	// OperatorServicePurgeCellProcedure is the fully-qualified name of the OperatorService's PurgeCell
+	// RPC.
+	OperatorServicePurgeCellProcedure = "/cellshift.v1.OperatorService/PurgeCell"
 	// OperatorServiceRebalanceProcedure is the fully-qualified name of the OperatorService's Rebalance
 	// RPC.
 	OperatorServiceRebalanceProcedure = "/cellshift.v1.OperatorService/Rebalance"
@@ -88,6 +97,9 @@ const (
 	OperatorServicePlanBatchProcedure = "/cellshift.v1.OperatorService/PlanBatch"
 	// OperatorServiceGetMoveProcedure is the fully-qualified name of the OperatorService's GetMove RPC.
 	OperatorServiceGetMoveProcedure = "/cellshift.v1.OperatorService/GetMove"
+	// OperatorServiceGetMoveReportProcedure is the fully-qualified name of the OperatorService's
+	// GetMoveReport RPC.
+	OperatorServiceGetMoveReportProcedure = "/cellshift.v1.OperatorService/GetMoveReport"
 	// OperatorServiceListMovesProcedure is the fully-qualified name of the OperatorService's ListMoves
 	// RPC.
 	OperatorServiceListMovesProcedure = "/cellshift.v1.OperatorService/ListMoves"
@@ -112,6 +124,9 @@ const (
 	// OperatorServiceCutoverMoveProcedure is the fully-qualified name of the OperatorService's
 	// CutoverMove RPC.
 	OperatorServiceCutoverMoveProcedure = "/cellshift.v1.OperatorService/CutoverMove"
+	// OperatorServiceCancelCutoverProcedure is the fully-qualified name of the OperatorService's
+	// CancelCutover RPC.
+	OperatorServiceCancelCutoverProcedure = "/cellshift.v1.OperatorService/CancelCutover"
 	// OperatorServiceRevertMoveProcedure is the fully-qualified name of the OperatorService's
 	// RevertMove RPC.
 	OperatorServiceRevertMoveProcedure = "/cellshift.v1.OperatorService/RevertMove"
@@ -139,6 +154,9 @@ const (
 	// OperatorServiceUpdateSettingsProcedure is the fully-qualified name of the OperatorService's
 	// UpdateSettings RPC.
 	OperatorServiceUpdateSettingsProcedure = "/cellshift.v1.OperatorService/UpdateSettings"
+	// OperatorServiceListProcessesProcedure is the fully-qualified name of the OperatorService's
+	// ListProcesses RPC.
+	OperatorServiceListProcessesProcedure = "/cellshift.v1.OperatorService/ListProcesses"
 	// OperatorServiceListMoversProcedure is the fully-qualified name of the OperatorService's
 	// ListMovers RPC.
 	OperatorServiceListMoversProcedure = "/cellshift.v1.OperatorService/ListMovers"
@@ -170,6 +188,10 @@ type OperatorServiceClient interface {
 	// ApplyTenancy validates and stores the tenancy file, and updates the fence of every cell.
 	ApplyTenancy(context.Context, *v1.ApplyTenancyRequest) (*v1.ApplyTenancyResponse, error)
 	GetTenancy(context.Context, *v1.GetTenancyRequest) (*v1.GetTenancyResponse, error)
+	// PlanCell lists the settings, grants and triggers that a database lacks for moves. It changes nothing.
+	PlanCell(context.Context, *v1.PlanCellRequest) (*v1.ProblemsResponse, error)
+	// ProvisionCell gives an empty database the roles, the schema and the rows without a tenant of a cell. AddCell then registers it.
+	ProvisionCell(context.Context, *v1.ProvisionCellRequest) (*v1.ProblemsResponse, error)
 	// AddCell checks a cell's settings, installs the fence and registers its tenants.
 	// Repeating it for a registered cell replaces the DSN, which must name the same database.
 	AddCell(context.Context, *v1.AddCellRequest) (*v1.AddCellResponse, error)
@@ -180,6 +202,8 @@ type OperatorServiceClient interface {
 	RemoveCell(context.Context, *v1.RemoveCellRequest) (*v1.RemoveCellResponse, error)
 	// DrainCell stops the cell from receiving tenants and queues a move for each of its tenants.
 	DrainCell(context.Context, *v1.DrainCellRequest) (*v1.DrainCellResponse, error)
+	// PurgeCell calls PurgeMove for each tenant whose only old copy is on the cell. Each entry succeeds or fails by itself.
+	PurgeCell(context.Context, *v1.PurgeCellRequest) (*v1.PurgeCellResponse, error)
 	// Rebalance proposes moves that even out the cells, and queues them on request.
 	Rebalance(context.Context, *v1.RebalanceRequest) (*v1.RebalanceResponse, error)
 	// CreateTenant claims the key of a new sign-up.
@@ -201,6 +225,8 @@ type OperatorServiceClient interface {
 	PlanBatch(context.Context, *v1.StartMovesRequest) (*v1.StartMovesResponse, error)
 	// GetMove returns the tenant's latest move.
 	GetMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
+	// GetMoveReport returns the move with move_id, which can be an earlier one, or else the latest. It has the tables' counts, also after the purge.
+	GetMoveReport(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	ListMoves(context.Context, *v1.ListMovesRequest) (*v1.ListMovesResponse, error)
 	// WatchMove sends the tenant's latest move at once, on each change of phase, and about 4 times per second.
 	WatchMove(context.Context, *v1.MoveRequest) (*connect.ServerStreamForClient[v1.MoveResponse], error)
@@ -215,6 +241,8 @@ type OperatorServiceClient interface {
 	AbortMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// CutoverMove allows the cutover now, also outside a cutover window. It has finished at MOVED.
 	CutoverMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
+	// CancelCutover withdraws the move's request and window, and makes it manual. It fails if the cutover has committed.
+	CancelCutover(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// RevertMove starts a move to the previous owner, which reuses the reverse job. It has finished at MOVED.
 	RevertMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// PromoteOldCopy makes the previous owner's copy the owner, without the writes that it lacks. It fails
@@ -233,6 +261,8 @@ type OperatorServiceClient interface {
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.SettingsResponse, error)
 	// UpdateSettings replaces the fields that are present. Zero selects the default.
 	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.SettingsResponse, error)
+	// ListProcesses returns the controllers, movers and routers that run, or have stopped answering within the last hour.
+	ListProcesses(context.Context, *v1.ListProcessesRequest) (*v1.ListProcessesResponse, error)
 	ListMovers(context.Context, *v1.ListMoversRequest) (*v1.ListMoversResponse, error)
 	// DrainMover reassigns a mover's jobs and gives it no more. It has finished when job_count is 0.
 	DrainMover(context.Context, *v1.DrainMoverRequest) (*v1.DrainMoverResponse, error)
@@ -276,6 +306,18 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("GetTenancy")),
 			connect.WithClientOptions(opts...),
 		),
+		planCell: connect.NewClient[v1.PlanCellRequest, v1.ProblemsResponse](
+			httpClient,
+			baseURL+OperatorServicePlanCellProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("PlanCell")),
+			connect.WithClientOptions(opts...),
+		),
+		provisionCell: connect.NewClient[v1.ProvisionCellRequest, v1.ProblemsResponse](
+			httpClient,
+			baseURL+OperatorServiceProvisionCellProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ProvisionCell")),
+			connect.WithClientOptions(opts...),
+		),
 		addCell: connect.NewClient[v1.AddCellRequest, v1.AddCellResponse](
 			httpClient,
 			baseURL+OperatorServiceAddCellProcedure,
@@ -304,6 +346,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+OperatorServiceDrainCellProcedure,
 			connect.WithSchema(operatorServiceMethods.ByName("DrainCell")),
+			connect.WithClientOptions(opts...),
+		),
+		purgeCell: connect.NewClient[v1.PurgeCellRequest, v1.PurgeCellResponse](
+			httpClient,
+			baseURL+OperatorServicePurgeCellProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("PurgeCell")),
 			connect.WithClientOptions(opts...),
 		),
 		rebalance: connect.NewClient[v1.RebalanceRequest, v1.RebalanceResponse](
@@ -372,6 +420,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("GetMove")),
 			connect.WithClientOptions(opts...),
 		),
+		getMoveReport: connect.NewClient[v1.MoveRequest, v1.MoveResponse](
+			httpClient,
+			baseURL+OperatorServiceGetMoveReportProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("GetMoveReport")),
+			connect.WithClientOptions(opts...),
+		),
 		listMoves: connect.NewClient[v1.ListMovesRequest, v1.ListMovesResponse](
 			httpClient,
 			baseURL+OperatorServiceListMovesProcedure,
@@ -418,6 +472,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+OperatorServiceCutoverMoveProcedure,
 			connect.WithSchema(operatorServiceMethods.ByName("CutoverMove")),
+			connect.WithClientOptions(opts...),
+		),
+		cancelCutover: connect.NewClient[v1.MoveRequest, v1.MoveResponse](
+			httpClient,
+			baseURL+OperatorServiceCancelCutoverProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("CancelCutover")),
 			connect.WithClientOptions(opts...),
 		),
 		revertMove: connect.NewClient[v1.MoveRequest, v1.MoveResponse](
@@ -472,6 +532,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+OperatorServiceUpdateSettingsProcedure,
 			connect.WithSchema(operatorServiceMethods.ByName("UpdateSettings")),
+			connect.WithClientOptions(opts...),
+		),
+		listProcesses: connect.NewClient[v1.ListProcessesRequest, v1.ListProcessesResponse](
+			httpClient,
+			baseURL+OperatorServiceListProcessesProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ListProcesses")),
 			connect.WithClientOptions(opts...),
 		),
 		listMovers: connect.NewClient[v1.ListMoversRequest, v1.ListMoversResponse](
@@ -530,11 +596,14 @@ type operatorServiceClient struct {
 	getAccess            *connect.Client[v1.GetAccessRequest, v1.GetAccessResponse]
 	applyTenancy         *connect.Client[v1.ApplyTenancyRequest, v1.ApplyTenancyResponse]
 	getTenancy           *connect.Client[v1.GetTenancyRequest, v1.GetTenancyResponse]
+	planCell             *connect.Client[v1.PlanCellRequest, v1.ProblemsResponse]
+	provisionCell        *connect.Client[v1.ProvisionCellRequest, v1.ProblemsResponse]
 	addCell              *connect.Client[v1.AddCellRequest, v1.AddCellResponse]
 	planSequenceJumps    *connect.Client[v1.PlanSequenceJumpsRequest, v1.PlanSequenceJumpsResponse]
 	listCells            *connect.Client[v1.ListCellsRequest, v1.ListCellsResponse]
 	removeCell           *connect.Client[v1.RemoveCellRequest, v1.RemoveCellResponse]
 	drainCell            *connect.Client[v1.DrainCellRequest, v1.DrainCellResponse]
+	purgeCell            *connect.Client[v1.PurgeCellRequest, v1.PurgeCellResponse]
 	rebalance            *connect.Client[v1.RebalanceRequest, v1.RebalanceResponse]
 	createTenant         *connect.Client[v1.CreateTenantRequest, v1.CreateTenantResponse]
 	deleteTenant         *connect.Client[v1.DeleteTenantRequest, v1.DeleteTenantResponse]
@@ -546,6 +615,7 @@ type operatorServiceClient struct {
 	startMoves           *connect.Client[v1.StartMovesRequest, v1.StartMovesResponse]
 	planBatch            *connect.Client[v1.StartMovesRequest, v1.StartMovesResponse]
 	getMove              *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	getMoveReport        *connect.Client[v1.MoveRequest, v1.MoveResponse]
 	listMoves            *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
 	watchMove            *connect.Client[v1.MoveRequest, v1.MoveResponse]
 	getMoveHistory       *connect.Client[v1.MoveRequest, v1.GetMoveHistoryResponse]
@@ -554,6 +624,7 @@ type operatorServiceClient struct {
 	verifyMove           *connect.Client[v1.MoveRequest, v1.MoveResponse]
 	abortMove            *connect.Client[v1.MoveRequest, v1.MoveResponse]
 	cutoverMove          *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	cancelCutover        *connect.Client[v1.MoveRequest, v1.MoveResponse]
 	revertMove           *connect.Client[v1.MoveRequest, v1.MoveResponse]
 	promoteOldCopy       *connect.Client[v1.MoveRequest, v1.MoveResponse]
 	purgeMove            *connect.Client[v1.MoveRequest, v1.MoveResponse]
@@ -563,6 +634,7 @@ type operatorServiceClient struct {
 	setMoveLimits        *connect.Client[v1.SetMoveLimitsRequest, v1.MoveResponse]
 	getSettings          *connect.Client[v1.GetSettingsRequest, v1.SettingsResponse]
 	updateSettings       *connect.Client[v1.UpdateSettingsRequest, v1.SettingsResponse]
+	listProcesses        *connect.Client[v1.ListProcessesRequest, v1.ListProcessesResponse]
 	listMovers           *connect.Client[v1.ListMoversRequest, v1.ListMoversResponse]
 	drainMover           *connect.Client[v1.DrainMoverRequest, v1.DrainMoverResponse]
 	listMembers          *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
@@ -594,6 +666,24 @@ func (c *operatorServiceClient) ApplyTenancy(ctx context.Context, req *v1.ApplyT
 // GetTenancy calls cellshift.v1.OperatorService.GetTenancy.
 func (c *operatorServiceClient) GetTenancy(ctx context.Context, req *v1.GetTenancyRequest) (*v1.GetTenancyResponse, error) {
 	response, err := c.getTenancy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PlanCell calls cellshift.v1.OperatorService.PlanCell.
+func (c *operatorServiceClient) PlanCell(ctx context.Context, req *v1.PlanCellRequest) (*v1.ProblemsResponse, error) {
+	response, err := c.planCell.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ProvisionCell calls cellshift.v1.OperatorService.ProvisionCell.
+func (c *operatorServiceClient) ProvisionCell(ctx context.Context, req *v1.ProvisionCellRequest) (*v1.ProblemsResponse, error) {
+	response, err := c.provisionCell.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -639,6 +729,15 @@ func (c *operatorServiceClient) RemoveCell(ctx context.Context, req *v1.RemoveCe
 // DrainCell calls cellshift.v1.OperatorService.DrainCell.
 func (c *operatorServiceClient) DrainCell(ctx context.Context, req *v1.DrainCellRequest) (*v1.DrainCellResponse, error) {
 	response, err := c.drainCell.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PurgeCell calls cellshift.v1.OperatorService.PurgeCell.
+func (c *operatorServiceClient) PurgeCell(ctx context.Context, req *v1.PurgeCellRequest) (*v1.PurgeCellResponse, error) {
+	response, err := c.purgeCell.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -744,6 +843,15 @@ func (c *operatorServiceClient) GetMove(ctx context.Context, req *v1.MoveRequest
 	return nil, err
 }
 
+// GetMoveReport calls cellshift.v1.OperatorService.GetMoveReport.
+func (c *operatorServiceClient) GetMoveReport(ctx context.Context, req *v1.MoveRequest) (*v1.MoveResponse, error) {
+	response, err := c.getMoveReport.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListMoves calls cellshift.v1.OperatorService.ListMoves.
 func (c *operatorServiceClient) ListMoves(ctx context.Context, req *v1.ListMovesRequest) (*v1.ListMovesResponse, error) {
 	response, err := c.listMoves.CallUnary(ctx, connect.NewRequest(req))
@@ -806,6 +914,15 @@ func (c *operatorServiceClient) AbortMove(ctx context.Context, req *v1.MoveReque
 // CutoverMove calls cellshift.v1.OperatorService.CutoverMove.
 func (c *operatorServiceClient) CutoverMove(ctx context.Context, req *v1.MoveRequest) (*v1.MoveResponse, error) {
 	response, err := c.cutoverMove.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CancelCutover calls cellshift.v1.OperatorService.CancelCutover.
+func (c *operatorServiceClient) CancelCutover(ctx context.Context, req *v1.MoveRequest) (*v1.MoveResponse, error) {
+	response, err := c.cancelCutover.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -893,6 +1010,15 @@ func (c *operatorServiceClient) UpdateSettings(ctx context.Context, req *v1.Upda
 	return nil, err
 }
 
+// ListProcesses calls cellshift.v1.OperatorService.ListProcesses.
+func (c *operatorServiceClient) ListProcesses(ctx context.Context, req *v1.ListProcessesRequest) (*v1.ListProcessesResponse, error) {
+	response, err := c.listProcesses.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListMovers calls cellshift.v1.OperatorService.ListMovers.
 func (c *operatorServiceClient) ListMovers(ctx context.Context, req *v1.ListMoversRequest) (*v1.ListMoversResponse, error) {
 	response, err := c.listMovers.CallUnary(ctx, connect.NewRequest(req))
@@ -968,6 +1094,10 @@ type OperatorServiceHandler interface {
 	// ApplyTenancy validates and stores the tenancy file, and updates the fence of every cell.
 	ApplyTenancy(context.Context, *v1.ApplyTenancyRequest) (*v1.ApplyTenancyResponse, error)
 	GetTenancy(context.Context, *v1.GetTenancyRequest) (*v1.GetTenancyResponse, error)
+	// PlanCell lists the settings, grants and triggers that a database lacks for moves. It changes nothing.
+	PlanCell(context.Context, *v1.PlanCellRequest) (*v1.ProblemsResponse, error)
+	// ProvisionCell gives an empty database the roles, the schema and the rows without a tenant of a cell. AddCell then registers it.
+	ProvisionCell(context.Context, *v1.ProvisionCellRequest) (*v1.ProblemsResponse, error)
 	// AddCell checks a cell's settings, installs the fence and registers its tenants.
 	// Repeating it for a registered cell replaces the DSN, which must name the same database.
 	AddCell(context.Context, *v1.AddCellRequest) (*v1.AddCellResponse, error)
@@ -978,6 +1108,8 @@ type OperatorServiceHandler interface {
 	RemoveCell(context.Context, *v1.RemoveCellRequest) (*v1.RemoveCellResponse, error)
 	// DrainCell stops the cell from receiving tenants and queues a move for each of its tenants.
 	DrainCell(context.Context, *v1.DrainCellRequest) (*v1.DrainCellResponse, error)
+	// PurgeCell calls PurgeMove for each tenant whose only old copy is on the cell. Each entry succeeds or fails by itself.
+	PurgeCell(context.Context, *v1.PurgeCellRequest) (*v1.PurgeCellResponse, error)
 	// Rebalance proposes moves that even out the cells, and queues them on request.
 	Rebalance(context.Context, *v1.RebalanceRequest) (*v1.RebalanceResponse, error)
 	// CreateTenant claims the key of a new sign-up.
@@ -999,6 +1131,8 @@ type OperatorServiceHandler interface {
 	PlanBatch(context.Context, *v1.StartMovesRequest) (*v1.StartMovesResponse, error)
 	// GetMove returns the tenant's latest move.
 	GetMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
+	// GetMoveReport returns the move with move_id, which can be an earlier one, or else the latest. It has the tables' counts, also after the purge.
+	GetMoveReport(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	ListMoves(context.Context, *v1.ListMovesRequest) (*v1.ListMovesResponse, error)
 	// WatchMove sends the tenant's latest move at once, on each change of phase, and about 4 times per second.
 	WatchMove(context.Context, *v1.MoveRequest, *connect.ServerStream[v1.MoveResponse]) error
@@ -1013,6 +1147,8 @@ type OperatorServiceHandler interface {
 	AbortMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// CutoverMove allows the cutover now, also outside a cutover window. It has finished at MOVED.
 	CutoverMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
+	// CancelCutover withdraws the move's request and window, and makes it manual. It fails if the cutover has committed.
+	CancelCutover(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// RevertMove starts a move to the previous owner, which reuses the reverse job. It has finished at MOVED.
 	RevertMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error)
 	// PromoteOldCopy makes the previous owner's copy the owner, without the writes that it lacks. It fails
@@ -1031,6 +1167,8 @@ type OperatorServiceHandler interface {
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.SettingsResponse, error)
 	// UpdateSettings replaces the fields that are present. Zero selects the default.
 	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.SettingsResponse, error)
+	// ListProcesses returns the controllers, movers and routers that run, or have stopped answering within the last hour.
+	ListProcesses(context.Context, *v1.ListProcessesRequest) (*v1.ListProcessesResponse, error)
 	ListMovers(context.Context, *v1.ListMoversRequest) (*v1.ListMoversResponse, error)
 	// DrainMover reassigns a mover's jobs and gives it no more. It has finished when job_count is 0.
 	DrainMover(context.Context, *v1.DrainMoverRequest) (*v1.DrainMoverResponse, error)
@@ -1070,6 +1208,18 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("GetTenancy")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServicePlanCellHandler := connect.NewUnaryHandlerSimple(
+		OperatorServicePlanCellProcedure,
+		svc.PlanCell,
+		connect.WithSchema(operatorServiceMethods.ByName("PlanCell")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceProvisionCellHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceProvisionCellProcedure,
+		svc.ProvisionCell,
+		connect.WithSchema(operatorServiceMethods.ByName("ProvisionCell")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceAddCellHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceAddCellProcedure,
 		svc.AddCell,
@@ -1098,6 +1248,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		OperatorServiceDrainCellProcedure,
 		svc.DrainCell,
 		connect.WithSchema(operatorServiceMethods.ByName("DrainCell")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServicePurgeCellHandler := connect.NewUnaryHandlerSimple(
+		OperatorServicePurgeCellProcedure,
+		svc.PurgeCell,
+		connect.WithSchema(operatorServiceMethods.ByName("PurgeCell")),
 		connect.WithHandlerOptions(opts...),
 	)
 	operatorServiceRebalanceHandler := connect.NewUnaryHandlerSimple(
@@ -1166,6 +1322,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("GetMove")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceGetMoveReportHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceGetMoveReportProcedure,
+		svc.GetMoveReport,
+		connect.WithSchema(operatorServiceMethods.ByName("GetMoveReport")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceListMovesHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceListMovesProcedure,
 		svc.ListMoves,
@@ -1212,6 +1374,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		OperatorServiceCutoverMoveProcedure,
 		svc.CutoverMove,
 		connect.WithSchema(operatorServiceMethods.ByName("CutoverMove")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceCancelCutoverHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceCancelCutoverProcedure,
+		svc.CancelCutover,
+		connect.WithSchema(operatorServiceMethods.ByName("CancelCutover")),
 		connect.WithHandlerOptions(opts...),
 	)
 	operatorServiceRevertMoveHandler := connect.NewUnaryHandlerSimple(
@@ -1266,6 +1434,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		OperatorServiceUpdateSettingsProcedure,
 		svc.UpdateSettings,
 		connect.WithSchema(operatorServiceMethods.ByName("UpdateSettings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceListProcessesHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceListProcessesProcedure,
+		svc.ListProcesses,
+		connect.WithSchema(operatorServiceMethods.ByName("ListProcesses")),
 		connect.WithHandlerOptions(opts...),
 	)
 	operatorServiceListMoversHandler := connect.NewUnaryHandlerSimple(
@@ -1324,6 +1498,10 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceApplyTenancyHandler.ServeHTTP(w, r)
 		case OperatorServiceGetTenancyProcedure:
 			operatorServiceGetTenancyHandler.ServeHTTP(w, r)
+		case OperatorServicePlanCellProcedure:
+			operatorServicePlanCellHandler.ServeHTTP(w, r)
+		case OperatorServiceProvisionCellProcedure:
+			operatorServiceProvisionCellHandler.ServeHTTP(w, r)
 		case OperatorServiceAddCellProcedure:
 			operatorServiceAddCellHandler.ServeHTTP(w, r)
 		case OperatorServicePlanSequenceJumpsProcedure:
@@ -1334,6 +1512,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceRemoveCellHandler.ServeHTTP(w, r)
 		case OperatorServiceDrainCellProcedure:
 			operatorServiceDrainCellHandler.ServeHTTP(w, r)
+		case OperatorServicePurgeCellProcedure:
+			operatorServicePurgeCellHandler.ServeHTTP(w, r)
 		case OperatorServiceRebalanceProcedure:
 			operatorServiceRebalanceHandler.ServeHTTP(w, r)
 		case OperatorServiceCreateTenantProcedure:
@@ -1356,6 +1536,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServicePlanBatchHandler.ServeHTTP(w, r)
 		case OperatorServiceGetMoveProcedure:
 			operatorServiceGetMoveHandler.ServeHTTP(w, r)
+		case OperatorServiceGetMoveReportProcedure:
+			operatorServiceGetMoveReportHandler.ServeHTTP(w, r)
 		case OperatorServiceListMovesProcedure:
 			operatorServiceListMovesHandler.ServeHTTP(w, r)
 		case OperatorServiceWatchMoveProcedure:
@@ -1372,6 +1554,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceAbortMoveHandler.ServeHTTP(w, r)
 		case OperatorServiceCutoverMoveProcedure:
 			operatorServiceCutoverMoveHandler.ServeHTTP(w, r)
+		case OperatorServiceCancelCutoverProcedure:
+			operatorServiceCancelCutoverHandler.ServeHTTP(w, r)
 		case OperatorServiceRevertMoveProcedure:
 			operatorServiceRevertMoveHandler.ServeHTTP(w, r)
 		case OperatorServicePromoteOldCopyProcedure:
@@ -1390,6 +1574,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceGetSettingsHandler.ServeHTTP(w, r)
 		case OperatorServiceUpdateSettingsProcedure:
 			operatorServiceUpdateSettingsHandler.ServeHTTP(w, r)
+		case OperatorServiceListProcessesProcedure:
+			operatorServiceListProcessesHandler.ServeHTTP(w, r)
 		case OperatorServiceListMoversProcedure:
 			operatorServiceListMoversHandler.ServeHTTP(w, r)
 		case OperatorServiceDrainMoverProcedure:
@@ -1427,6 +1613,14 @@ func (UnimplementedOperatorServiceHandler) GetTenancy(context.Context, *v1.GetTe
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.GetTenancy is not implemented"))
 }
 
+func (UnimplementedOperatorServiceHandler) PlanCell(context.Context, *v1.PlanCellRequest) (*v1.ProblemsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.PlanCell is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ProvisionCell(context.Context, *v1.ProvisionCellRequest) (*v1.ProblemsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.ProvisionCell is not implemented"))
+}
+
 func (UnimplementedOperatorServiceHandler) AddCell(context.Context, *v1.AddCellRequest) (*v1.AddCellResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.AddCell is not implemented"))
 }
@@ -1445,6 +1639,10 @@ func (UnimplementedOperatorServiceHandler) RemoveCell(context.Context, *v1.Remov
 
 func (UnimplementedOperatorServiceHandler) DrainCell(context.Context, *v1.DrainCellRequest) (*v1.DrainCellResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.DrainCell is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) PurgeCell(context.Context, *v1.PurgeCellRequest) (*v1.PurgeCellResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.PurgeCell is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) Rebalance(context.Context, *v1.RebalanceRequest) (*v1.RebalanceResponse, error) {
@@ -1491,6 +1689,10 @@ func (UnimplementedOperatorServiceHandler) GetMove(context.Context, *v1.MoveRequ
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.GetMove is not implemented"))
 }
 
+func (UnimplementedOperatorServiceHandler) GetMoveReport(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.GetMoveReport is not implemented"))
+}
+
 func (UnimplementedOperatorServiceHandler) ListMoves(context.Context, *v1.ListMovesRequest) (*v1.ListMovesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.ListMoves is not implemented"))
 }
@@ -1521,6 +1723,10 @@ func (UnimplementedOperatorServiceHandler) AbortMove(context.Context, *v1.MoveRe
 
 func (UnimplementedOperatorServiceHandler) CutoverMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.CutoverMove is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) CancelCutover(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.CancelCutover is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) RevertMove(context.Context, *v1.MoveRequest) (*v1.MoveResponse, error) {
@@ -1557,6 +1763,10 @@ func (UnimplementedOperatorServiceHandler) GetSettings(context.Context, *v1.GetS
 
 func (UnimplementedOperatorServiceHandler) UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.SettingsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.UpdateSettings is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ListProcesses(context.Context, *v1.ListProcessesRequest) (*v1.ListProcessesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cellshift.v1.OperatorService.ListProcesses is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) ListMovers(context.Context, *v1.ListMoversRequest) (*v1.ListMoversResponse, error) {

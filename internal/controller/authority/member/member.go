@@ -104,7 +104,7 @@ func (config Config) getTLSInfo() transport.TLSInfo {
 
 // Start returns the store once the member is a voter that has caught up. Call Close in every case.
 func (m *Member) Start(ctx context.Context) (*authority.Store, error) {
-	cluster, err := m.waitForAdmission(ctx)
+	cluster, err := m.waitUntilJoined(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -13,8 +13,9 @@ export const actions = {
     label: "Cut over",
     className: "primary",
     isAvailable: (move) => formatPhase(move.phase) === "ready" && !move.paused && !move.cutoverRequested,
-    describeEffect: (move) => `Writes pause briefly, and then ${move.target} owns the tenant.`,
+    describeEffect: (move) => `Writes pause briefly, and then ${move.target} owns the tenant. This overrides every cutover window.`,
   },
+  CancelCutover: { label: "Cancel cutover", isAvailable: (move) => isReplicating(move) && Boolean(move.cutoverRequested || move.options?.cutoverWindow) },
   AbortMove: {
     label: "Abort",
     className: "danger",
@@ -23,8 +24,8 @@ export const actions = {
   },
   RevertMove: {
     label: "Revert",
-    isAvailable: (move) => formatPhase(move.phase) === "moved",
-    describeEffect: (move) => `The tenant moves back to ${move.source} with every write, after one more short pause.`,
+    isAvailable: (move) => formatPhase(move.phase) === "moved" || (["aborted", "failed"].includes(formatPhase(move.phase)) && Boolean(move.isRevert && move.retainedCells?.includes(move.target))),
+    describeEffect: (move) => `The tenant moves back to ${formatPhase(move.phase) === "moved" ? move.source : move.target} with every write, after one more short pause.`,
   },
   PurgeMove: {
     label: "Purge",
@@ -35,7 +36,8 @@ export const actions = {
 };
 
 // Resolves to true if the user accepts. Escape counts as a refusal.
-async function confirmAction(action, move) {
+export async function confirmAction(action, move) {
+  if (!action.describeEffect) return true;
   const dialog = getElement("confirmation");
   const acceptButton = getElement("confirmation-accept");
   getElement("confirmation-title").textContent = `${action.label}: tenant ${move.tenant}`;
@@ -49,8 +51,6 @@ async function confirmAction(action, move) {
 
 // Rejects with the reason if the action has failed. onLostResponse is that of sendCommand.
 export async function runAction(method, move, onLostResponse) {
-  const action = actions[method];
-  if (action.describeEffect && !(await confirmAction(action, move))) return;
   // If the controller is unreachable, this fails before a command is sent, so the outcome is known.
   await callOperator("GetMove", { tenant: move.tenant });
   await sendCommand(method, { tenant: move.tenant, moveId: move.id }, onLostResponse);

@@ -1,6 +1,6 @@
 // Signs in, polls the operator API and renders the page.
 
-import { actions, runAction } from "./actions.js";
+import { actions, confirmAction, runAction } from "./actions.js";
 import { callOperator, clearToken, describeFailure, findMove, getToken, storeToken } from "./api.js";
 import { renderCells } from "./cells.js";
 import { createEmptyNote } from "./components.js";
@@ -9,6 +9,7 @@ import { getElement, updateChildren } from "./dom.js";
 import { formatTime } from "./format.js";
 import { groupMoves, loadMoves, renderMoves } from "./moves.js";
 import { openPlanner } from "./planner.js";
+import { renderProcesses } from "./processes.js";
 import { formatSelection, getSelection } from "./selection.js";
 import { TenantList } from "./tenants.js";
 
@@ -16,10 +17,10 @@ const pollIntervalMilliseconds = 1000;
 // The page is marked as stale when a refresh has taken this long.
 const staleDelayMilliseconds = 2000;
 
-// The data of the last successful refresh: {readOnly, cells, list, tenant, move, samples, time}.
+// The data of the last successful refresh: {readOnly, processes, cells, list, tenant, move, samples, time}.
 let snapshot = null;
-// The latest action that has failed, or whose response was lost: {tenant, isPending, message, wasShown}.
-let command = null;
+// By tenant, the latest action that is running or has failed: {moveId, isPending, isUnknown, message, wasShown}.
+const commands = new Map();
 let pollTimer;
 // Incremented by each refresh and sign-out, so that a late response is discarded.
 let refreshNumber = 0;
@@ -32,8 +33,9 @@ async function loadSelectedMove(tenant) {
 }
 
 async function loadSnapshot() {
-  const [{ readOnly = false }, { cells = [] }, list] = await Promise.all([
+  const [{ readOnly = false }, { processes = [] }, { cells = [] }, list] = await Promise.all([
     callOperator("GetAccess"),
+    callOperator("ListProcesses"),
     callOperator("ListCells"),
     loadMoves(getElement("filter").value.trim()),
   ]);
@@ -41,7 +43,7 @@ async function loadSnapshot() {
     // Recording the default selection keeps it from changing under the user's pointer.
     history.replaceState(null, "", formatSelection({ tenant: groupMoves(list)[0].moves[0].tenant }));
   }
-  return { readOnly, cells, list, ...(await loadSelectedMove(getSelection().tenant)), time: Date.now() };
+  return { readOnly, processes, cells, list, ...(await loadSelectedMove(getSelection().tenant)), time: Date.now() };
 }
 
 async function refreshPage() {
@@ -57,12 +59,13 @@ async function refreshPage() {
     if (number !== refreshNumber) return;
     const isFirstSnapshot = snapshot === null;
     snapshot = loaded;
-    showConnection("live", snapshot.readOnly ? "Live, read-only" : "Live");
+    const downCount = snapshot.processes.filter((process) => process.state !== "PROCESS_STATE_UP").length;
+    showConnection("live", ["Live", snapshot.readOnly && "read-only", downCount > 0 && `processes down: ${downCount}`].filter(Boolean).join(", "));
     renderPage();
     if (isFirstSnapshot && isLinked) scrollToSelection();
   } catch (error) {
     if (number !== refreshNumber) return;
-    if (error.code === "unauthenticated") return showSignIn(`The controller did not accept the sign-in: ${error.message}`);
+    if (error.code === "unauthenticated") return showSignIn(`The controller did not accept the sign-in: ${error.message.replace(/: set CELLSHIFT_.*/, "")}`);
     showStale(error.message);
   } finally {
     clearTimeout(staleTimer);
@@ -76,6 +79,7 @@ function renderPage() {
   getElement("content").hidden = false;
   getElement("new-move").hidden = snapshot.readOnly;
   getElement("detail-title").textContent = selection.cell === null ? "Selected move" : "Selected cell";
+  updateChildren(getElement("processes"), renderProcesses(snapshot.processes));
   updateChildren(getElement("cells"), renderCells(snapshot.cells, selection.cell));
   updateChildren(getElement("moves"), renderMoves(snapshot.list, selection.tenant));
   updateChildren(getElement("detail"), renderSelection(selection));
@@ -87,8 +91,12 @@ function renderSelection({ tenant, cell }) {
   if (tenant === null) return [createEmptyNote("Select a cell to see its tenants, or a move to see its progress.")];
   if (tenant !== snapshot.tenant) return [createEmptyNote("Loading the move…")];
   if (!snapshot.move) return [createEmptyNote(`Tenant ${tenant} has no move.`)];
-  if (command?.tenant === tenant) command.wasShown = true;
-  return renderDetail(snapshot, command?.tenant === tenant ? command : null);
+  // An error concerns one move. An unknown outcome stays, because the command itself can have replaced that move.
+  const { moveId, isPending, isUnknown } = commands.get(tenant) ?? {};
+  if (moveId !== snapshot.move.id && !isPending && !isUnknown) commands.delete(tenant);
+  const command = commands.get(tenant) ?? null;
+  if (command) command.wasShown = true;
+  return renderDetail(snapshot, command);
 }
 
 function scrollToSelection() {
@@ -107,7 +115,8 @@ function showStale(reason) {
 function showSignIn(message) {
   clearToken();
   refreshNumber++;
-  snapshot = command = null;
+  snapshot = null;
+  commands.clear();
   tenantList.selectCell(null);
   showConnection("", "");
   document.querySelector("dialog[open]")?.close();
@@ -120,17 +129,21 @@ function showSignIn(message) {
 async function handleAction(method, move) {
   const { tenant } = move;
   const subject = `${actions[method].label} of tenant ${tenant}`;
+  const showCommand = (command) => {
+    commands.set(tenant, { moveId: move.id, ...command });
+    renderPage();
+  };
+  if (!(await confirmAction(actions[method], move))) return;
+  const slowTimer = setTimeout(() => commands.get(tenant)?.isPending || showCommand({ isPending: true, message: `${subject}: waiting for the controller…` }), pollIntervalMilliseconds);
   try {
-    await runAction(method, move, () => {
-      command = { tenant, isPending: true, message: `${subject}: the response was lost. Checking the outcome…` };
-      renderPage();
-    });
-    command = null;
+    await runAction(method, move, () => showCommand({ isPending: true, message: `${subject}: the response was lost. Checking the outcome…` }));
+    commands.delete(tenant);
     // The action's button is about to disappear, and would take the focus with it.
     getElement("detail").focus({ preventScroll: true });
   } catch (error) {
-    command = { tenant, message: describeFailure(subject, error) };
-    renderPage();
+    showCommand({ message: describeFailure(subject, error), isUnknown: error.code === "outcome_unknown" });
+  } finally {
+    clearTimeout(slowTimer);
   }
   await refreshPage();
 }
@@ -153,7 +166,7 @@ getElement("detail").addEventListener("click", (event) => {
   const { method, order, tenant } = event.target.closest("button")?.dataset ?? {};
   if (method) handleAction(method, snapshot.move);
   if (order) tenantList.selectOrder(order);
-  if (tenant !== undefined) handlePlanner(tenant, getSelection().cell);
+  if (tenant !== undefined) handlePlanner(tenant, getSelection().cell ?? snapshot.move.owner);
 });
 // The first click of a double-click can put another button under the pointer.
 document.addEventListener("click", (event) => {
@@ -163,7 +176,7 @@ document.addEventListener("click", (event) => {
   }
 }, { capture: true });
 window.addEventListener("hashchange", () => {
-  if (command?.wasShown && !command.isPending) command = null;
+  for (const [tenant, command] of commands) if (command.wasShown && !command.isPending) commands.delete(tenant);
   renderPage();
   getElement("detail").focus({ preventScroll: true });
   scrollToSelection();

@@ -9,8 +9,12 @@ import { createElement } from "./dom.js";
 import { formatBytes, formatCount, formatDateTime, formatMilliseconds, formatPhase, formatTime, toNumber } from "./format.js";
 
 const plottedSeries = [
-  { title: "Lag", field: "lagMs", className: "lag", formatValue: formatMilliseconds, roundUp: roundUpDecimal },
-  { title: "Retained WAL", field: "retainedWalBytes", className: "wal", formatValue: formatBytes, roundUp: roundUpBinary },
+  { title: "Lag", getValue: (sample) => sample.lagMs, className: "lag", formatValue: formatMilliseconds, roundUp: roundUpDecimal },
+  // Without a lag, no mover has reported.
+  { title: "Retained WAL", getValue: (sample) => (sample.retainedWalBytes || sample.lagMs ? toNumber(sample.retainedWalBytes) : undefined), className: "wal", formatValue: formatBytes, roundUp: roundUpBinary },
+  ...["source", "target"].map((side) => ({
+    title: `Neighbours' p99 on the ${side}`, getValue: (sample) => sample[`${side}NeighbourP99Ms`], className: "neighbours", formatValue: formatMilliseconds, roundUp: roundUpDecimal,
+  })),
 ];
 
 // command is the latest action's {isPending, message}, or null.
@@ -24,7 +28,8 @@ export function renderDetail({ move, samples, readOnly }, command) {
       command && createNotice(command.isPending ? "" : "error", command.message),
       move.error && createNotice("error", move.error),
       move.waitingFor && createNotice("", createElement("strong", {}, "Waiting for: "), move.waitingFor),
-      move.deadline?.remedy && createNotice("", createElement("strong", {}, "Behind the deadline: "), move.deadline.remedy),
+      isReplicating(move) && createCutoverNotices(move),
+      createDeadlineNotice(move),
       move.warnings?.map((warning) => createNotice("", warning)),
       move.copyAudits?.map((audit) => createAuditNotice(move, audit)),
       createReverseNotice(move)),
@@ -44,7 +49,22 @@ function createHeading(move, hidesActions) {
       createElement("h3", {}, createElement("span", {}, "Tenant ", createElement("bdi", { class: "tenant" }, move.tenant)), createPhaseBadge(move)),
       createElement("p", { class: "muted" },
         [`${move.source} → ${move.target}`, move.isRevert && "revert", `created ${formatDateTime(move.createTime)}`, move.mover].filter(Boolean).join(" · "))),
-    createElement("div", { class: "actions" }, buttons));
+    createElement("div", { class: "actions" }, buttons,
+      createElement("button", { type: "button", "data-tenant": move.tenant, hidden: hidesActions || formatPhase(move.phase) !== "failed" }, "Plan again")));
+}
+
+function createCutoverNotices({ cutoverRequested, cutoverRequestExpireTime, paused, options: { cutoverWindow } = {} }) {
+  return [
+    cutoverRequested && createNotice("", "The cutover is requested", cutoverRequestExpireTime ? ` until ${formatDateTime(cutoverRequestExpireTime)}` : "", paused ? ", and follows Resume." : "."),
+    cutoverWindow && createNotice("neutral", `The cutover window is from ${formatDateTime(cutoverWindow.startTime)} to ${formatDateTime(cutoverWindow.endTime)}.`),
+  ];
+}
+
+function createDeadlineNotice({ deadline, options }) {
+  if (!deadline) return false;
+  const state = deadline.state?.replace("DEADLINE_STATE_", "").replace("_", " ").toLowerCase() ?? "no estimate";
+  return createNotice(["behind schedule", "missed"].includes(state) ? "" : "neutral",
+    createElement("strong", {}, `Deadline ${formatDateTime(options.limits.deadline)}: `), state, deadline.remedy ? `; ${deadline.remedy}` : "");
 }
 
 function createPhaseSteps(move) {

@@ -3,7 +3,7 @@
 import { callOperator, longTimeoutMilliseconds } from "./api.js";
 import { createEmptyNote, createNotice, createPhaseBadge, createTable, isReplicating, unknownValue } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatBytes, formatCount, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatTime, toNumber } from "./format.js";
 import { formatSelection } from "./selection.js";
 
 const maxTenantCount = 100;
@@ -77,9 +77,11 @@ function getCellVersion(name, { cells, list }) {
 
 function createRow(tenant, hasEstimates, isReadOnly) {
   const key = tenant.route.tenant;
+  const isBelowResolution = toNumber(tenant.sizeBytes) < toNumber(tenant.sizeResolutionBytes);
+  const sizes = isBelowResolution ? [`under ${formatBytes(tenant.sizeResolutionBytes)}`, unknownValue] : [formatBytes(tenant.sizeBytes), formatCount(tenant.rows)];
   return [
     createElement("bdi", { class: "tenant", title: key }, key),
-    ...[formatBytes(tenant.sizeBytes), formatCount(tenant.rows), formatCount(tenant.writesPerSecond)].map((text) => (hasEstimates ? text : unknownValue)),
+    ...[...sizes, formatCount(tenant.writesPerSecond)].map((text) => (hasEstimates ? text : unknownValue)),
     tenant.phase && createElement("a", { href: formatSelection({ tenant: key }) }, createPhaseBadge(tenant)),
     !isReadOnly && !isReplicating(tenant) && createElement("button", { type: "button", "data-tenant": key, "aria-label": `Move tenant ${key}` }, "Move…"),
   ];

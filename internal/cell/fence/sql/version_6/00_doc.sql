@@ -1,0 +1,1 @@
+-- Each file of this directory is an idempotent migration from format version 5. They run in the order of their names.

@@ -1,0 +1,386 @@
+package idrange
+
+import (
+	"context"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"slices"
+
+	"github.com/cellshift/cellshift/internal/domain"
+)
+
+const allocationsVersion = 1
+
+// A sequence with more than minWideSpace values left is wide: it can afford a new share for
+// each move. The others are narrow, and get fractions of what is left.
+const (
+	minWideSpace       = 1 << 48
+	minWideIDRangeSize = 1 << 32
+	maxWideIDRangeSize = 1 << 40
+	minWideStepCount   = 1 << 24
+	minWideGap         = 1 << 33
+	maxWideGap         = 1 << 40
+	// wideGapFactor sizes the gap below the shares, into which remap shifts existing IDs.
+	wideGapFactor = 16
+
+	// minOrderedSpace is half of the int4 range.
+	minOrderedSpace = 1 << 30
+
+	narrowGapDivisor        = 32
+	minNarrowIDRangeDivisor = 256
+	maxIDRangeDivisor       = 8
+	// A sequence with less than 1/exhaustionDivisor of its range left is exhausted.
+	exhaustionDivisor = 64
+	// A guessed limit applies while more than 1/guessedLimitDivisor of its range is left, and moves may use all but 1/guessedOrderDivisor.
+	guessedLimitDivisor = 1024
+	guessedOrderDivisor = 16
+	// A share is replaced when less than 1/reserveDivisor of it is left.
+	reserveDivisor = 4
+	// urgentReserveDivisor gives the reserve below which a grant may block nextval for longer.
+	urgentReserveDivisor = 8
+	minStepCount         = 8
+)
+
+// allocationTable is the authority's record. Its size is independent of the number of moves.
+type allocationTable struct {
+	Version int `json:"version"`
+	// CellIndexes select the range in which a new sequence starts, before it has a share.
+	CellIndexes map[domain.CellName]int     `json:"cell_indexes"`
+	Sequences   map[string]*allocationEntry `json:"sequences"`
+	// Sources has the cells whose IDs a move or its reverse replication may have copied.
+	Sources map[domain.CellName]sourceHistory `json:"sources,omitempty"`
+
+	// entriesByColumn is the index of the entries' Columns, which recordColumns builds.
+	entriesByColumn map[columnKey][]*allocationEntry
+}
+
+type allocationEntry struct {
+	// Base is above every known ID that was not issued from a share. Shares below it are invalid.
+	Base ordinal `json:"base"`
+	// High is the end of the highest range ever granted.
+	High ordinal `json:"high"`
+	// The latest grant, which is repeated for a concurrent or retried request.
+	GrantRequest uint64  `json:"grant_request,omitempty"`
+	GrantFirst   ordinal `json:"grant_first,omitempty"`
+	// Declared has the widest limits that the application has declared on any cell, and Lowest is the start of the lowest known share.
+	Declared *limits `json:"declared,omitempty"`
+	Lowest   ordinal `json:"lowest,omitempty"`
+	// Columns has each column that a sequence of this name supplies, with the first cell on which it did.
+	Columns map[columnKey]domain.CellName `json:"columns,omitempty"`
+}
+
+// allocation is what the ledger decided for one cell.
+type allocation struct {
+	cellIndex int
+	grants    []grant
+	// orderedNames are the sequences whose shares ascend with a move, which CheckOrder compares.
+	orderedNames []string
+	// decreasingNames are the sequences that stay behind those of the preceding cell, the source of a move.
+	decreasingNames []string
+	// exhaustedNames are the sequences that need a share and cannot get one.
+	exhaustedNames []string
+	// overflowingNames are the sequences whose new share is close to their guessed limit, or beyond it.
+	overflowingNames []string
+	// retained has the sequences that keep their valid share.
+	retained []*sequence
+}
+
+type grant struct {
+	sequence  *sequence
+	cellRange cellRange
+}
+
+func parseAllocations(stored []byte) (*allocationTable, error) {
+	current := &allocationTable{Version: allocationsVersion, CellIndexes: map[domain.CellName]int{}, Sequences: map[string]*allocationEntry{}, Sources: map[domain.CellName]sourceHistory{}}
+	if err := decodeAllocations(stored, current); err != nil {
+		return nil, err
+	}
+	if current.Version != allocationsVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d", current.Version, allocationsVersion)
+	}
+	return current, nil
+}
+
+func updateAllocations(ctx context.Context, store Store, change func(*allocationTable)) error {
+	err := store.Update(ctx, func(stored []byte) ([]byte, error) {
+		current, err := parseAllocations(stored)
+		if err != nil {
+			return nil, err
+		}
+		change(current)
+		return encodeAllocations(current)
+	})
+	if err != nil {
+		return fmt.Errorf("update sequence ledger: %w", err)
+	}
+	return nil
+}
+
+// allocateIDRanges returns one allocation per survey. Each cell's ordered sequences end up above
+// those of the cells before it. invalidatedIDRanges is true if a Base passed a granted range.
+func (l *allocationTable) allocateIDRanges(surveys []*survey) (allocations []allocation, invalidatedIDRanges bool) {
+	for _, current := range surveys {
+		current.holder = l.recordServerStart(current)
+		invalidatedIDRanges = l.recordColumns(current) || invalidatedIDRanges
+		_, isKnownCell := l.CellIndexes[current.cellName]
+		for _, state := range current.sequences {
+			entry := l.getEntry(state)
+			entry.reconcileDeclaredLimits(state)
+			state.isIDRangeCurrent = state.rangeOwner == current.holder
+			// A lost ledger has granted the share of an unknown cell, and this one may have granted that range again.
+			if entry.recordSequence(state, !isKnownCell && state.cellRange != cellRange{} && state.cellRange.first <= entry.High) {
+				invalidatedIDRanges = true
+			}
+			if state.hasAppliedLimits && state.cellRange == (cellRange{}) && !entry.hasGrants() {
+				entry.reserveInitialRanges(state, l.countCellsAfter(current.cellIndex))
+			}
+			l.synchronizeEntries(state)
+		}
+	}
+	lowerBounds, columnBounds := map[sequenceKey]ordinal{}, map[columnKey]ordinal{}
+	for _, current := range surveys {
+		previousColumnBounds := maps.Clone(columnBounds)
+		result := allocation{cellIndex: l.getCellIndex(current.cellName)}
+		for _, state := range current.sequences {
+			entry := l.getEntry(state)
+			precedingBound := lowerBounds[state.sequenceKey]
+			for _, column := range state.columns {
+				precedingBound = max(precedingBound, previousColumnBounds[column])
+			}
+			var lowerBound ordinal
+			if !entry.canPreserveOrder(state, state.position) && state.position < precedingBound {
+				result.decreasingNames = append(result.decreasingNames, state.name)
+			} else if !current.skipsOrder {
+				lowerBound = precedingBound
+			}
+			owned := state.cellRange
+			needsGrant := !entry.isIDRangeValid(state, lowerBound) || state.hasReserveBelow(reserveDivisor) || entry.canMeetDemand(state)
+			if !needsGrant {
+				result.retained = append(result.retained, state)
+			} else if !state.isBlocked {
+				if granted, isGranted := entry.grantIDRange(state, lowerBound, hashRequest(current, state)); isGranted {
+					owned = granted
+					l.synchronizeEntries(state)
+					result.grants = append(result.grants, grant{state, granted})
+					if state.guessedLimit < entry.getKnownLimit(state) && entry.isNearGuessedLimit(state, state.position) {
+						result.overflowingNames = append(result.overflowingNames, state.name)
+					}
+				} else {
+					result.exhaustedNames = append(result.exhaustedNames, state.name)
+				}
+			}
+			if !slices.Contains(result.exhaustedNames, state.name) && entry.canPreserveOrder(state, max(state.position, owned.first)) {
+				result.orderedNames = append(result.orderedNames, state.name)
+			}
+			lowerBounds[state.sequenceKey] = max(owned.last, state.position, state.highestID)
+			for _, column := range state.columns {
+				columnBounds[column] = max(columnBounds[column], lowerBounds[state.sequenceKey])
+			}
+		}
+		allocations = append(allocations, result)
+	}
+	return allocations, invalidatedIDRanges
+}
+
+func (l *allocationTable) getEntry(state *sequence) *allocationEntry {
+	key := state.String()
+	if l.Sequences[key] == nil {
+		l.Sequences[key] = &allocationEntry{}
+	}
+	return l.Sequences[key]
+}
+
+func (l *allocationTable) getCellIndex(name domain.CellName) int {
+	index, isKnown := l.CellIndexes[name]
+	if !isKnown {
+		used := slices.Collect(maps.Values(l.CellIndexes))
+		for slices.Contains(used, index) {
+			index++
+		}
+		l.CellIndexes[name] = index
+	}
+	return index
+}
+
+// countCellsAfter returns the number of cell indexes that follow index, unused ones included.
+func (l *allocationTable) countCellsAfter(index int) (cellCount int) {
+	for _, otherIndex := range l.CellIndexes {
+		cellCount = max(cellCount, otherIndex-index)
+	}
+	return cellCount
+}
+
+// hashRequest identifies a request to replace one particular share of one database.
+func hashRequest(current *survey, state *sequence) uint64 {
+	hash := fnv.New64a()
+	fmt.Fprint(hash, current.holder, state.cellRange)
+	return hash.Sum64()
+}
+
+// reconcileDeclaredLimits records the limits that the application has declared, or gives them to a sequence that has come from a cell's schema dump.
+func (e *allocationEntry) reconcileDeclaredLimits(state *sequence) {
+	if state.cellRange != (cellRange{}) {
+		e.recordLowest(state.cellRange.first)
+	}
+	switch {
+	case e.Declared == nil:
+		e.Declared = new(state.declared)
+	case e.Lowest != 0 && e.Lowest <= state.declared.First && state.declared.Last <= e.High && e.Declared.First < e.Lowest:
+		if !state.isCalled && state.position == state.actual.Start {
+			state.position = e.Declared.Start
+		}
+		state.declared, state.hasDumpedLimits = *e.Declared, true
+	default:
+		*e.Declared = limits{min(e.Declared.First, state.declared.First), max(e.Declared.Last, state.declared.Last), min(e.Declared.Start, state.declared.Start)}
+	}
+}
+
+func (e *allocationEntry) recordLowest(first ordinal) {
+	if e.Lowest == 0 || first < e.Lowest {
+		e.Lowest = first
+	}
+}
+
+// recordSequence raises the entry above everything that the cell has issued or holds. It
+// returns true if that invalidates a granted range.
+func (e *allocationEntry) recordSequence(state *sequence, isIDRangeContested bool) bool {
+	// A ledger that was restored from a backup learns of later grants here.
+	e.Base = max(e.Base, state.cellRange.base)
+	e.raiseHigh(state.cellRange.last)
+
+	// Rows of other cells' shares arrive by moves, so a high ID alone does not prove an explicit one.
+	var unmanaged ordinal
+	if isIDRangeContested || !state.cellRange.contains(state.position) {
+		unmanaged = state.position
+	}
+	if isIDRangeContested || state.highestID > e.High || state.isIDRangeOccupied || state.cellRange == (cellRange{}) {
+		unmanaged = max(unmanaged, state.highestID)
+	}
+	if unmanaged == 0 {
+		return false
+	}
+
+	hadGrants := e.hasGrants()
+	previousBase := e.Base
+	e.raiseHigh(unmanaged)
+	remaining := getDistance(unmanaged, e.getLimit(state))
+	gap := remaining / narrowGapDivisor
+	if remaining > minWideSpace {
+		gap = max(minWideGap, min(getDistance(state.declared.Start, unmanaged), maxWideGap/wideGapFactor)*wideGapFactor)
+	}
+	if unmanaged+gap/2 > e.Base {
+		e.Base = unmanaged + gap
+		e.High = max(e.High, e.Base)
+	}
+	return hadGrants && e.Base > previousBase
+}
+
+// reserveInitialRanges raises Base above the ranges that a migration gives the laterCellCount cells after that of state.
+// The gap of recordSequence can be smaller, since only the ledger knows the integer columns that reference a bigint one.
+func (e *allocationEntry) reserveInitialRanges(state *sequence, laterCellCount int) {
+	size, maxSize := state.actual.Last-state.actual.First+1, getDistance(state.actual.Last, state.getLimit())/narrowGapDivisor
+	e.Base = max(e.Base, state.actual.Last+min(min(size, maxWideIDRangeSize)*ordinal(laterCellCount), maxSize))
+	e.raiseHigh(e.Base)
+}
+
+func (e *allocationEntry) hasGrants() bool { return e.High > e.Base }
+
+// raiseHigh also ends the repetition of the latest grant, whose range ends at High.
+func (e *allocationEntry) raiseHigh(high ordinal) {
+	if high > e.High {
+		e.High, e.GrantRequest = high, 0
+	}
+}
+
+// getKnownLimit ignores the guessed limit, and an inferred one that existing IDs already contradict.
+func (e *allocationEntry) getKnownLimit(state *sequence) ordinal {
+	if max(e.High, state.position) <= state.inferredLimit {
+		return min(state.getLimit(), state.inferredLimit)
+	}
+	return state.getLimit()
+}
+
+// getLimit also applies the guessed limit, until shortly before it would deny a share.
+func (e *allocationEntry) getLimit(state *sequence) ordinal {
+	if e.hasRoomBelowGuessedLimit(state, guessedLimitDivisor) {
+		return min(e.getKnownLimit(state), state.guessedLimit)
+	}
+	return e.getKnownLimit(state)
+}
+
+func (e *allocationEntry) hasRoomBelowGuessedLimit(state *sequence, divisor ordinal) bool {
+	return getDistance(max(e.High, state.position), state.guessedLimit) > getDistance(state.declared.Start, state.guessedLimit)/divisor
+}
+
+func (e *allocationEntry) isNearGuessedLimit(state *sequence, position ordinal) bool {
+	return position <= state.guessedLimit && !e.hasRoomBelowGuessedLimit(state, guessedOrderDivisor)
+}
+
+func (e *allocationEntry) getRemaining(state *sequence) ordinal {
+	return getDistance(e.High, e.getLimit(state))
+}
+
+func (e *allocationEntry) isWide(state *sequence) bool {
+	return e.getRemaining(state) > minWideSpace
+}
+
+// canPreserveOrder also admits an int4 sequence, or an int8 one with an inferred limit, for the first quarter of that range.
+// No move takes a sequence at position past a guessed limit, since the column that it stems from would overflow.
+func (e *allocationEntry) canPreserveOrder(state *sequence, position ordinal) bool {
+	if e.isNearGuessedLimit(state, position) {
+		return false
+	}
+	limit := e.getKnownLimit(state)
+	return getDistance(e.High, state.getLimit()) > minOrderedSpace &&
+		getDistance(e.High, limit) > min(minWideSpace, getDistance(state.declared.Start, limit)/4*3)
+}
+
+func (e *allocationEntry) isIDRangeValid(state *sequence, lowerBound ordinal) bool {
+	return state.isIDRangeCurrent && !state.isIDRangeOccupied && state.cellRange.contains(state.position) &&
+		state.position > max(e.Base, lowerBound)
+}
+
+// grantIDRange takes the next range. It returns false if the sequence is exhausted.
+func (e *allocationEntry) grantIDRange(state *sequence, lowerBound ordinal, request uint64) (cellRange, bool) {
+	if e.GrantRequest == request && e.GrantFirst > max(e.Base, lowerBound, state.position) {
+		return cellRange{e.GrantFirst, e.High, e.Base}, true
+	}
+	limit := e.getKnownLimit(state)
+	remaining := getDistance(e.High, limit)
+	// A cell with ample room of its own is not made to overflow early because of another cell's IDs.
+	isExhausted := remaining < getDistance(state.declared.Start, limit)/exhaustionDivisor && remaining < getDistance(state.position, limit)/2
+	size := e.getIDRangeSize(state)
+	if (isExhausted && !e.isWide(state)) || size/state.step < minStepCount {
+		return cellRange{}, false
+	}
+	granted := cellRange{e.High + 1, e.High + size, e.Base}
+	e.GrantRequest, e.GrantFirst = request, granted.first
+	if state.cellRange.last == e.High && e.isIDRangeValid(state, lowerBound) {
+		granted.first = state.cellRange.first
+		e.GrantRequest, e.GrantFirst = 0, 0
+	}
+	e.High = granted.last
+	e.recordLowest(granted.first)
+	return granted, true
+}
+
+// canMeetDemand requires a larger share, or else a job that reloads a table all the time would use up the sequence.
+func (e *allocationEntry) canMeetDemand(state *sequence) bool {
+	return state.demand > 0 && e.getIDRangeSize(state) > state.cellRange.last-state.cellRange.first+1
+}
+
+// getIDRangeSize returns twice the cell's recent consumption, within bounds.
+func (e *allocationEntry) getIDRangeSize(state *sequence) ordinal {
+	consumed := getDistance(state.declared.Start, state.position)
+	if state.cellRange.contains(state.position) {
+		consumed = state.position - state.cellRange.first
+	}
+	doubled := 2 * min(max(consumed, state.demand), maxWideIDRangeSize/2)
+	remaining := e.getRemaining(state)
+	minSize := remaining / minNarrowIDRangeDivisor
+	if e.isWide(state) {
+		minSize = max(minWideIDRangeSize, min(state.step, maxWideIDRangeSize/minWideStepCount)*minWideStepCount)
+	}
+	return min(max(doubled, minSize, state.step*minStepCount), remaining/maxIDRangeDivisor)
+}

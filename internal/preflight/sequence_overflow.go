@@ -1,0 +1,31 @@
+package preflight
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/feature/idrange"
+	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
+)
+
+// CheckFirstIDRanges refuses a new cell whose shares would exceed the range of an undeclared integer column that can hold their IDs.
+func CheckFirstIDRanges(ctx context.Context, store idrange.Store, name domain.CellName, dsn domain.DSN, schema *tenancy.Schema) ([]*cellshiftv1.Problem, error) {
+	columns := idrange.ListUnnamedReferences(schema)
+	if len(columns) == 0 {
+		return nil, nil
+	}
+	names, err := idrange.ListOverflowingSequences(ctx, store, name, dsn, schema)
+	if err != nil || len(names) == 0 {
+		return nil, err
+	}
+	return []*problem{newUndeclared("sequences",
+		fmt.Sprintf("the share of cell %s would take %s past 2147483647, and an undeclared integer column that holds those IDs would overflow", name, strings.Join(names, ", ")),
+		"convert each such column to bigint, or give it an entry under `references`",
+		sliceutil.Map(columns, func(column tenancy.UndeclaredColumn) tenancy.Declaration {
+			return tenancy.Declaration{Section: "references", Entry: column.FormatEntry(nil), Comment: "This column holds no table's IDs. If it does, write that table instead of none."}
+		})...)}, nil
+}

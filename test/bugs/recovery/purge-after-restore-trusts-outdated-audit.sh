@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# One outage destroys the authority and the disk of a moved tenant's owner. That cell is restored to a time after the move, so that
+# only the old copy has one acknowledged row. The operator restores the authority from a backup whose audit has passed, and purges.
+# Expected: the row is preserved in cellshift.copy_audit_difference or stays in the old copy, as without the authority's restore.
+# CONTROL=1 keeps the authority's data.
+. "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/operator_functions.bash"
+start_cluster
+data_directory=$cluster_directory/cell-2/data
+create_fixture
+register_cells
+cellshift move start 1 --to cell-2 --wait --timeout 60s >/dev/null && cellshift move audit 1 --timeout 60s >/dev/null &&
+  cellshift backup "$work_directory/authority.backup" >/dev/null || exit
+stop_owner() { kill -INT "$(get_pid cell-2)" && wait_until 60 flock -n -s "$cluster_directory/cell-2.pid" true || exit; }
+count_row() { run_sql "$1" "SELECT count(*) FROM proj WHERE id = 77"; }
+has_replicated_row() { [ "$(count_row "$CELL_1_DSN")" = 1 ]; }
+has_preserved_row() { [ "$(run_sql "$CELL_1_DSN" "SELECT count(*) > 0 FROM cellshift.copy_audit_difference")" = t ]; }
+stop_owner
+cp -a "$data_directory" "$work_directory/owner_backup" || exit
+restart_processes
+wait_until 30 run_on_router "INSERT INTO proj(id, org) VALUES (77, 1) ON CONFLICT DO NOTHING" && wait_until 60 has_replicated_row || exit
+
+kill_process mover-1
+kill_process controller-1
+stop_owner
+rm -rf "$data_directory" && mv "$work_directory/owner_backup" "$data_directory" || exit
+[ -n "${CONTROL:-}" ] || rm -rf "${cluster_directory:?}/controller-1"
+restart_processes
+[ -n "${CONTROL:-}" ] || cellshift restore "$work_directory/authority.backup" --trust-restarted-cells >/dev/null || exit
+wait_until 20 has_preserved_row
+cellshift move purge 1 --timeout 60s 2>&1 | tail -1
+expect_equal "row 77 after the purge" kept "$(has_replicated_row || has_preserved_row && echo kept || echo deleted)"
+finish_case

@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# A routed read begins before the cutover, and reads last_value of the tenant's sequence after it. It must return the position 1, or a retryable error.
+# CONTROL=1 omits the cutover.
+. "$(dirname "$0")/../lib.sh"
+start_cluster
+create_fixture
+# The loop stands for slow work. It lasts while another session holds the advisory lock 4711.
+run_on_cells "CREATE FUNCTION get_last_ticket() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN
+  WHILE EXISTS (SELECT FROM pg_locks WHERE objid = 4711) LOOP PERFORM pg_sleep(0.05); END LOOP; RETURN (SELECT last_value FROM ticket_1); END'"
+run_on_source "CREATE SEQUENCE ticket_1; SELECT nextval('ticket_1')" >/dev/null || exit
+register_cells $'\nsequences:' 'public.ticket_{tenant}: tenant'
+start_ready_move
+
+wait_for_row() {
+  local deadline=$((SECONDS + 60))
+  until [ "$(run_on_source "SELECT EXISTS (SELECT FROM $1)")" = t ]; do ((SECONDS < deadline)) || exit; sleep 0.05; done
+}
+run_on_source <<SQL >/dev/null &
+SELECT pg_advisory_lock(4711);
+\! until [ -e $work_directory/stop ]; do sleep 0.05; done
+SQL
+wait_for_row "pg_locks WHERE objid = 4711"
+run_on_router '\set VERBOSITY sqlstate' "SELECT get_last_ticket()" >"$work_directory/result" 2>&1 &
+reader_pid=$!
+wait_for_row "pg_stat_activity WHERE usename = 'app' AND wait_event = 'PgSleep'"
+[ "${CONTROL:-}" = 1 ] || cellshift move cutover 1 --timeout 30s >/dev/null 2>&1
+touch "$work_directory/stop"; wait "$reader_pid"
+expect_equal "the position" 1 "$(sed 's/^ERROR:  40001$/1/' "$work_directory/result")"
+[ "${CONTROL:-}" = 1 ] || require_phase moved
+finish_case
