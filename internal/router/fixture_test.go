@@ -135,7 +135,7 @@ func (f *fixture) setUpCell(index int) *cellshiftv1.CellAddress {
 func (f *fixture) startRouter(options ...func(*router.Config)) {
 	config := router.GetDefaultConfig()
 	config.Users, config.Pool = f.newUsers(f.password), pool.Limits{Size: 4, TenantSize: 3}
-	config.BufferTimeout, config.QueueTimeout, config.DrainTimeout = testTimeout, testTimeout, 0
+	config.BufferTimeout, config.QueueTimeout, config.MaxReplayDuration, config.DrainTimeout = testTimeout, testTimeout, testTimeout, 0
 	for _, option := range options {
 		option(&config)
 	}

@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// A transaction is replayed only if its requests are within these limits.
-	maxHistorySize     = 64 << 10
-	maxHistoryDuration = time.Second
+	// A transaction is replayed only if its requests are within maxHistorySize and Config.MaxReplayDuration.
+	maxHistorySize = 64 << 10
 
 	// unrepeatableEffects are not undone by a rollback.
 	unrepeatableEffects = sqlscan.FlagMayPin | sqlscan.FlagDeallocatesAll | unreadableEffects
@@ -96,7 +95,7 @@ func (s *session) finishRecording() {
 	// A replay could reach a COMMIT that an error has skipped. After an error, the rest of a request need not even be translated.
 	mayEndTransaction := s.requestAttempt.hasTransactionEnd || s.requestAttempt.mayCommit || s.requestAttempt.failure != nil
 	if !t.isExplicit() || t.isStarted() && !h.isMoving || !s.requestAttempt.isComplete || mayEndTransaction || s.isPinned || t.effects.Has(unrepeatableEffects|sqlscan.FlagNotifies) ||
-		h.hasWritten || h.changesIDs || h.size > maxHistorySize || h.duration > maxHistoryDuration {
+		h.hasWritten || h.changesIDs || h.size > maxHistorySize || h.duration > s.router.config.MaxReplayDuration {
 		s.history = nil
 		return
 	}

@@ -46,6 +46,8 @@ type Config struct {
 	CellTimeout time.Duration
 	// DrainTimeout is how long clients may keep their connections after the router is told to stop.
 	DrainTimeout time.Duration
+	// MaxReplayDuration limits the total duration of the requests of a transaction that can continue on the new owner.
+	MaxReplayDuration time.Duration
 	// DefaultCell serves connections that name no tenant. If it is empty, they can only read the system catalogs.
 	DefaultCell domain.CellName
 	// CustomSettings are names of settings that functions compute, and that the router therefore cannot find by itself.
@@ -66,6 +68,8 @@ func GetDefaultConfig() Config {
 		QueueTimeout:    30 * time.Second,
 		CellTimeout:     15 * time.Second,
 		DrainTimeout:    20 * time.Second,
+
+		MaxReplayDuration: time.Second,
 	}
 }
 
