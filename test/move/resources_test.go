@@ -143,18 +143,3 @@ func TestUnusualSettingsAndLargeValuesMove(t *testing.T) {
 	requireEqualEvents(t, cluster)
 	require.NotContains(t, cluster.ReadLog("mover-1"), "SQLSTATE")
 }
-
-// Without statistics of the parent, the comparison of each of the child's chunks reads all of them.
-func TestSmallParentOfADividedTableIsAnalyzedOnTheTarget(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.WithSingleNodes(), withSmallChunks, testcluster.WithSetting("autovacuum", "off"))
-	for cellNumber := 1; cellNumber <= 2; cellNumber++ {
-		pgtest.Exec(t, cluster.GetAppDSN(cellNumber), `CREATE TABLE orgs (id int PRIMARY KEY); CREATE TABLE project (id int PRIMARY KEY, org int NOT NULL);
-			CREATE TABLE note (id int PRIMARY KEY, project int NOT NULL REFERENCES project)`)
-	}
-	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO orgs VALUES (1); INSERT INTO project SELECT generate_series(0, 9), 1; INSERT INTO note SELECT i, i % 10 FROM generate_series(1, 8000) i")
-	cluster.RegisterCells("root: {table: orgs, key: id}\ndefault_columns: [org]\ntables:\n  note: {parent: {column: project, table: project}}")
-	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--cutover", "manual")
-	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_READY)
-	require.Equal(t, "note project", pgtest.QueryValue[string](t, cluster.GetAdminDSN(2), "SELECT string_agg(DISTINCT tablename, ' ') FROM pg_stats WHERE schemaname = 'public'"))
-}

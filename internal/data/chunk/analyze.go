@@ -37,10 +37,39 @@ const changedPartitionsSQL = `SELECT oid::regclass::text FROM pg_class
 // isAnalyzedSQL is true if an analysis of all columns of table $1 has seen nine tenths of the $2 copied rows. A crash resets both counters.
 const isAnalyzedSQL = `SELECT pg_stat_get_mod_since_analyze($1::oid) * 10 < $2 AND pg_stat_get_analyze_count($1::oid) + pg_stat_get_autoanalyze_count($1::oid) > 0`
 
-// hasDividedDescendant reports whether the rule of a table with several chunks reads parent. Unless the target's planner knows
-// the tenant's rows in parent, it starts there and reads all of their descendants for each of those chunks. It requires tracker.mutex.
-func (tracker *Tracker) hasDividedDescendant(parent *tableState) bool {
-	return slices.ContainsFunc(tracker.tables, func(state *tableState) bool { return len(state.chunks) > 1 && slices.Contains(state.ancestors, parent) })
+// needsStatistics reports whether verification can take quadratic time unless the target's planner knows the tenant's rows in a copied
+// table. It would start at a parent and read all of its descendants for each of their chunks, or join by a nested loop over a table that
+// a vacuum has recorded as empty. It requires tracker.mutex.
+func (tracker *Tracker) needsStatistics(state *tableState) bool {
+	joinsManyRows := changesStatistics(state.table.Target.Table, state.volume.RowCount)
+	return len(state.chunks) > 1 || joinsManyRows && len(state.ancestors) > 0 || slices.ContainsFunc(tracker.tables, func(other *tableState) bool {
+		return (joinsManyRows || len(other.chunks) > 1) && slices.Contains(other.ancestors, state)
+	})
+}
+
+// AnalyzeBeforeVerification analyzes the copied tables that need statistics and lack them on the target.
+// The copy leaves such a table if it restarts before the analysis, or divides a descendant later.
+func (tracker *Tracker) AnalyzeBeforeVerification(ctx context.Context) error {
+	tracker.mutex.Lock()
+	states := slices.DeleteFunc(slices.Clone(tracker.tables), func(state *tableState) bool {
+		return !state.isCopied || state.isAnalyzed || state.volume.RowCount == 0 || !tracker.needsStatistics(state)
+	})
+	rowCounts := sliceutil.Map(states, func(state *tableState) int64 { return state.volume.RowCount })
+	tracker.mutex.Unlock()
+	for index, state := range states {
+		var isAnalyzed bool
+		err := tracker.applier.Target.Use(ctx, func(conn *pgx.Conn) error {
+			return conn.QueryRow(ctx, isAnalyzedSQL, state.table.Target.OID, rowCounts[index]).Scan(&isAnalyzed)
+		})
+		if err == nil && !isAnalyzed {
+			err = tracker.analyzeTable(ctx, state.table.Target)
+		}
+		if err != nil {
+			return fmt.Errorf("analyze %s: %w", state.name, err)
+		}
+		tracker.updateState(func() { state.isAnalyzed = true })
+	}
+	return nil
 }
 
 // changesStatistics reports whether rowCount copied rows justify an analysis of the whole of table.

@@ -188,7 +188,7 @@ func (tracker *Tracker) markCopied(ctx context.Context, chunk *Chunk, volume tra
 		copiedCount := state.getCopiedChunkCount()
 		isLast = copiedCount == len(state.chunks)
 		// An analysis shortly before the last one would gain little.
-		isAnalysisDue = isLast && (copiedCount > 1 || tracker.hasDividedDescendant(state)) || copiedCount >= analysisGrowthFactor*max(1, state.analyzedChunkCount) && 2*copiedCount <= len(state.chunks)
+		isAnalysisDue = isLast && tracker.needsStatistics(state) || copiedCount >= analysisGrowthFactor*max(1, state.analyzedChunkCount) && 2*copiedCount <= len(state.chunks)
 		if isAnalysisDue {
 			state.analyzedChunkCount = copiedCount
 		}
@@ -199,6 +199,7 @@ func (tracker *Tracker) markCopied(ctx context.Context, chunk *Chunk, volume tra
 // finishCopy follows the copy of a part of the table.
 func (tracker *Tracker) finishCopy(ctx context.Context, state *tableState, isLast, isAnalysisDue bool) error {
 	if isAnalysisDue {
+		failpoint.Reach("copy/before-analysis")
 		if err := tracker.analyzeTable(ctx, state.table.Target); err != nil {
 			return fmt.Errorf("analyze %s: %w", state.name, err)
 		}

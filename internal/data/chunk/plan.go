@@ -23,7 +23,9 @@ const (
 	DefaultChunkBytes = 16 << 20
 	// samplesPerChunk is the number of sampled rows of average size between two chunk boundaries.
 	samplesPerChunk = 200
-	defaultRowBytes = 512
+	// minSampledPagesPerChunk applies to narrow rows. TABLESAMPLE SYSTEM selects whole pages, and one page can hold samplesPerChunk rows.
+	minSampledPagesPerChunk = 8
+	defaultRowBytes         = 512
 )
 
 // PlanRanges returns ranges that cover the whole key space of a table, each holding about chunkBytes of the tenant's
@@ -120,7 +122,7 @@ func (planner planner) divideRange(ctx context.Context, querier pg.Querier, whol
 			pgx.QueryExecModeExec).Scan(&best.rowCount, &best.byteCount)
 	}
 	if best.rowCount > maxExactRows {
-		rows.fraction, best.rowCount = samplesPerChunk/float64(planner.getChunkRowCount()), 0
+		rows.fraction, best.rowCount = planner.getSampleFraction(), 0
 		rows.fromSQL = fmt.Sprintf("FROM %s %s TABLESAMPLE SYSTEM (%g) WHERE %s", table.GetRelation(), transfer.Alias, 100*rows.fraction, whole.GetPredicate(table, transfer.Alias))
 		if !planner.weighsAllTenants {
 			rows.fromSQL += " AND " + table.GetOwnerExpression(transfer.Alias) + " = " + pg.QuoteLiteral(table.Tenant)
@@ -147,6 +149,11 @@ func (planner planner) divideRange(ctx context.Context, querier pg.Querier, whol
 	}
 	best.ranges, err = planner.mergeScans(ctx, querier, best.ranges)
 	return best, err
+}
+
+// getSampleFraction returns the fraction of the table's pages from which divideRange estimates.
+func (planner planner) getSampleFraction() float64 {
+	return min(1, max(samplesPerChunk/float64(planner.getChunkRowCount()), minSampledPagesPerChunk*pageBytes/float64(planner.chunkBytes)))
 }
 
 // weighedRows selects fraction of the tenant's rows in a range.

@@ -104,6 +104,9 @@ func (run verifier) verifyChunks(ctx context.Context) error {
 		if err != nil || !hasChunk {
 			return streams.Abort(err)
 		}
+		if err := run.tracker.AnalyzeBeforeVerification(ctx); err != nil {
+			return streams.Abort(err)
+		}
 		pair, err := run.requestSnapshots(ctx)
 		if err != nil {
 			return streams.Abort(err)
