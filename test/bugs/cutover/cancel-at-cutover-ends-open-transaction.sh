@@ -6,16 +6,18 @@
 # CONTROL=1 runs no cutover. The first statement then waits in pg_sleep.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/sessions_and_nodes.bash"
+. "$(dirname "$0")/../support/failpoints.bash"
 start_cluster
 create_fixture
 register_cells
 start_ready_move
-"$PYTHON" - "$CELL_1_DSN" "$(get_router_dsn 1)" "$(get_node_pid controller-1)" "${CONTROL:-0}" "$(get_node_pid mover-1)" >"$work_directory/result" <<'PYTHON' || exit
+is_control || arm_mover_suspension cutover/after-seal
+run_python "$(get_router_dsn 1)" "$(get_node_pid controller-1)" "${CONTROL:-0}" "$(get_node_pid mover-1)" >"$work_directory/result" <<'PYTHON' || exit
 import os, signal, subprocess, sys, threading, time, psycopg
-source_dsn, router_dsn, controller_pid, is_control = sys.argv[1], sys.argv[2], int(sys.argv[3]), sys.argv[4] == "1"
-source, locking_reader = (psycopg.connect(dsn, autocommit=True) for dsn in (source_dsn, router_dsn))
+from suspension import wait_for_suspension
+router_dsn, controller_pid, is_control = sys.argv[1], int(sys.argv[2]), sys.argv[3] == "1"
 clients = [psycopg.connect(router_dsn, autocommit=True) for _ in range(16)]
-mover_pid, outcomes = int(sys.argv[5]), []
+mover_pid, outcomes = int(sys.argv[4]), []
 
 def run_statement(connection, sql):
     try:
@@ -32,12 +34,6 @@ def run_transaction(index, connection):
     second = run_statement(connection, f"INSERT INTO proj(id, org) VALUES ({200 + index}, 1)")
     outcomes.append(f"{first} {status} {second} {run_statement(connection, 'ROLLBACK')}")
 
-def wait_for_row(condition):
-    deadline = time.monotonic() + 30
-    while not source.execute(f"SELECT EXISTS (SELECT FROM {condition})").fetchone()[0]:
-        if time.monotonic() > deadline:
-            sys.exit(f"no row in {condition}")
-
 for client in clients:
     client.execute("BEGIN"), client.execute("SELECT FROM proj")
 for client in clients:
@@ -45,18 +41,13 @@ for client in clients:
 threads = [threading.Thread(target=run_transaction, args=pair) for pair in enumerate(clients)]
 try:
     if not is_control:
-        # A locking read lengthens the freeze to 100 ms, which is enough to observe it.
-        locking_reader.execute("BEGIN"), locking_reader.execute("SELECT FROM proj WHERE id = 2 FOR SHARE")
         subprocess.Popen("cellshift move cutover 1 --timeout 30s".split(), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        wait_for_row("pg_locks WHERE locktype = 'advisory' AND classid = 1129533516 AND NOT granted")
+        wait_for_suspension(mover_pid)
         os.kill(controller_pid, signal.SIGSTOP)
-        wait_for_row("cellshift.status WHERE tenant = '1' AND state = 'sealed'")
-        os.kill(mover_pid, signal.SIGSTOP)
     for thread in threads: thread.start()
     time.sleep(2.5)
 finally:
     os.kill(controller_pid, signal.SIGCONT), os.kill(mover_pid, signal.SIGCONT)
-locking_reader.close()
 for thread in threads: thread.join()
 print(*sorted(outcomes), sep="\n", file=sys.stderr)
 print(*sorted(set(outcomes)), sep="; ")

@@ -3,6 +3,8 @@
 # and tenant 3, a resident of the target, references the new one. Expected: the resident's INSERT succeeds.
 # CONTROL=1 pauses the same mover before the cutover is requested.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
+. "$(dirname "$0")/../support/failpoints.bash"
 start_cluster --cells 3 --movers 2
 create_fixture
 run_on_cells "CREATE TABLE users(id int PRIMARY KEY); CREATE TABLE membership(org int, user_id int REFERENCES users ON DELETE CASCADE, PRIMARY KEY (org, user_id))"
@@ -13,23 +15,19 @@ printf '%s\n' 'root: {table: public.org, key: id}' 'default_columns: [org]' 'glo
 { apply_tenancy "$work_directory/tenancy.yaml" && cellshift cell add cell-3 --dsn "$CELL_3_DSN" &&
   cellshift cell add cell-1 --dsn "$CELL_1_DSN" && cellshift cell add cell-2 --dsn "$CELL_2_DSN"; } >/dev/null || exit
 start_ready_move
-mover_pid=$(grep -oE '[0-9]+' "$cluster_directory/$(get_move_field mover).pid" | head -1) && [ -n "$mover_pid" ] || exit
-"$PYTHON" - "$CELL_1_DSN" "$(get_router_dsn 1)" "$(get_router_dsn 3)" "$CELL_3_APP_DSN" "$mover_pid" "${CONTROL:-0}" >"$work_directory/result" <<'PYTHON' || exit
+mover=$(get_move_field mover) && mover_pid=$(get_node_pid "$mover") && [ -n "$mover_pid" ] || exit
+is_control || arm_suspension "$mover" cutover/after-freeze
+run_python "$(get_router_dsn 1)" "$(get_router_dsn 3)" "$CELL_3_APP_DSN" "$mover_pid" "${CONTROL:-0}" >"$work_directory/result" <<'PYTHON' || exit
 import os, signal, subprocess, sys, time, psycopg
-source, tenant, resident, home = (psycopg.connect(dsn, autocommit=True) for dsn in sys.argv[1:5])
-mover_pid, is_control = int(sys.argv[5]), sys.argv[6] == "1"
-# The freeze waits 100 ms for this locking read, which is enough to observe the attempt.
-tenant.execute("BEGIN"), tenant.execute("SELECT FROM proj WHERE id = 1 FOR UPDATE")
+from suspension import wait_for_suspension
+tenant, resident, home = (psycopg.connect(dsn, autocommit=True) for dsn in sys.argv[1:4])
+mover_pid, is_control = int(sys.argv[4]), sys.argv[5] == "1"
 try:
     if is_control:
         os.kill(mover_pid, signal.SIGSTOP)
     cutover = subprocess.Popen("cellshift move cutover 1 --timeout 60s".split(), stdout=subprocess.DEVNULL)
-    while not is_control and not source.execute("SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 1129533516 AND NOT granted)").fetchone()[0]:
-        if cutover.poll() is not None:
-            sys.exit("the attempt was not observed")
-    os.kill(mover_pid, signal.SIGSTOP)
+    wait_for_suspension(mover_pid)
     pause_time = time.monotonic()
-    tenant.execute("ROLLBACK")
     home.execute("DELETE FROM users WHERE id = 1")
     # The other mover takes over the replication within 5 s of the pause, so a wait of 5 s from here suffices.
     time.sleep(3)

@@ -16,18 +16,17 @@ printf '%s\n' 'root: {table: public.org, key: id}' 'default_columns: [org]' 'glo
   cellshift cell add cell-1 --dsn "$CELL_1_DSN" && cellshift cell add cell-2 --dsn "$CELL_2_DSN"; } >/dev/null || exit
 start_ready_move
 is_control || arm_mover_suspension cutover/before-freeze
-"$PYTHON" - "$CELL_2_APP_DSN" "$CELL_3_APP_DSN" "$(get_router_dsn 1)" "$(get_node_pid mover-1)" "${CONTROL:-0}" >"$work_directory/result" <<'PYTHON' || exit
-import os, pathlib, signal, subprocess, sys, threading, time, psycopg
+run_python "$CELL_2_APP_DSN" "$CELL_3_APP_DSN" "$(get_router_dsn 1)" "$(get_node_pid mover-1)" "${CONTROL:-0}" >"$work_directory/result" <<'PYTHON' || exit
+import os, signal, subprocess, sys, threading, psycopg
+from suspension import wait_for_suspension
 target, home, client, locking_client = (psycopg.connect(dsn, autocommit=True) for dsn in sys.argv[1:4] + sys.argv[3:4])
 mover_pid, is_control = int(sys.argv[4]), sys.argv[5] == "1"
 for connection in locking_client, target:
     connection.execute("BEGIN"), connection.execute("SELECT FROM users WHERE id = 1 FOR SHARE")
 client.execute("SELECT cellshift.wait_for_global_tables()")
 cutover = subprocess.Popen(["true"] if is_control else "cellshift move cutover 1 --timeout 60s".split(), stdout=subprocess.DEVNULL)
-while not is_control and "State:\tT" not in pathlib.Path(f"/proc/{mover_pid}/status").read_text():
-    time.sleep(0.01)
-    if cutover.poll() is not None:
-        sys.exit("the attempt was not observed")
+if not is_control:
+    wait_for_suspension(mover_pid)
 home.execute("UPDATE users SET version = 1 WHERE id = 1")
 threading.Timer(0.1, os.kill, [mover_pid, signal.SIGCONT]).start()
 for delay_seconds, connection in (1, locking_client), (3, target):

@@ -4,6 +4,8 @@
 # Expected: the cutover is committed or undone, and the tenant is served.
 # CONTROL=1 takes the backup after cell-2 was added.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
+. "$(dirname "$0")/../support/failpoints.bash"
 . "$(dirname "$0")/../support/operator_functions.bash"
 start_cluster
 create_fixture
@@ -11,20 +13,12 @@ register_cells
 [ -n "${CONTROL:-}" ] || cellshift cell remove cell-2 >/dev/null || exit
 cellshift backup "$work_directory/authority.backup" >/dev/null && cellshift cell add cell-2 --dsn "$CELL_2_DSN" >/dev/null || exit
 
-# An attempt that has ended before the signals is reverted and repeated.
-for _ in $(seq 8); do
-  start_ready_move --no-reverse
-  kill_process router-1 # A router would end the attempt before the restore.
-  "$PYTHON" "$(dirname "$0")/../support/kill_at_seal.py" "$CELL_1_DSN" "$CELL_2_DSN" "$(get_pid mover-1)" "$(get_pid controller-1)" &
-  sleep 1
-  timeout 5 cellshift move cutover 1 >/dev/null 2>&1
-  wait $!
-  sleep 1
-  has_fence_state "$CELL_1_DSN" 1 sealed && has_fence_state "$CELL_2_DSN" 1 importing && break
-  restart_processes
-  cellshift move wait 1 --timeout 30s >/dev/null && cellshift move revert 1 --timeout 30s >/dev/null && cellshift move purge 1 --timeout 30s >/dev/null || exit
-done
-has_fence_state "$CELL_1_DSN" 1 sealed || exit
+start_ready_move --no-reverse
+kill_process router-1 # A router would end the attempt before the restore.
+prevent_recovery
+suspend_mover_after_seal
+kill_process controller-1; kill_process mover-1
+has_fence_state "$CELL_1_DSN" 1 sealed && has_fence_state "$CELL_2_DSN" 1 importing || exit
 
 erase_authority
 cellshift restore "$work_directory/authority.backup" && cellshift cell add cell-2 --dsn "$CELL_2_DSN" || exit

@@ -2,6 +2,8 @@
 # The target hangs for 25 s from a moment at which the source is sealed and the attempt is undecided. The attempt is aborted, and the source serves the tenant again.
 # Expected: each routed write succeeds or fails with 40001, within 5 s (the check allows 7 s). CONTROL=1 makes the target hang during the freeze, before the seal.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
+. "$(dirname "$0")/../support/failpoints.bash"
 start_cluster
 create_fixture
 run_on_source "CREATE SEQUENCE invoice_number_1" || exit
@@ -9,9 +11,12 @@ register_cells
 printf '%s\n' 'sequences:' '  public.invoice_number_{tenant}: tenant' >>"$work_directory/tenancy.yaml"
 apply_tenancy "$work_directory/tenancy.yaml" >/dev/null || exit
 start_ready_move
-"$PYTHON" - "$CELL_1_DSN" "$CELL_2_DSN" "$(get_router_dsn 1)" "${CONTROL:-0}" >"$work_directory/result" <<'PYTHON' || exit
+if is_control; then arm_mover_suspension cutover/after-freeze; else arm_mover_suspension cutover/after-seal; fi
+run_python "$CELL_1_DSN" "$CELL_2_DSN" "$(get_router_dsn 1)" "$(get_node_pid mover-1)" >"$work_directory/result" <<'PYTHON' || exit
 import contextlib, os, signal, subprocess, sys, threading, time, psycopg
-source, target, locking_reader, sequence_user = (psycopg.connect(dsn, autocommit=True) for dsn in sys.argv[1:4] + sys.argv[1:2])
+from suspension import wait_for_suspension
+source, target = (psycopg.connect(dsn, autocommit=True) for dsn in sys.argv[1:3])
+mover_pid = int(sys.argv[4])
 is_stopping = threading.Event()
 
 def run_writer():
@@ -34,20 +39,14 @@ writers = [threading.Thread(target=run_writer, daemon=True) for _ in range(4)]
 for writer in writers: writer.start()
 time.sleep(3)
 target_pids = [int(target.execute("SELECT pg_read_file('postmaster.pid')").fetchone()[0].split()[0])]
-# A locking read lengthens the freeze to 100 ms, and a direct call of nextval the seal, which is enough to observe them.
-locking_reader.execute("BEGIN"), locking_reader.execute("SELECT FROM proj WHERE id = 2 FOR SHARE")
-sequence_user.execute("BEGIN"), sequence_user.execute("SELECT nextval('invoice_number_1')")
 cutover = subprocess.Popen("cellshift move cutover 1 --timeout 30s".split(), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-condition = "pg_locks WHERE locktype = 'advisory' AND classid = 1129533516 AND NOT granted" if sys.argv[4] == "1" else "cellshift.status WHERE tenant = '1' AND state = 'sealed'"
-while not source.execute(f"SELECT EXISTS (SELECT FROM {condition})").fetchone()[0]:
-    if cutover.poll() is not None:
-        sys.exit("the attempt was not observed")
+wait_for_suspension(mover_pid)
 target_pids += [row[0] for row in target.execute("SELECT pid FROM pg_stat_activity")]
 try:
     signal_target(signal.SIGSTOP)
+    os.kill(mover_pid, signal.SIGCONT) # Its next step copies the sequence to the target.
     time.sleep(3)
     print("3 s later the source owns the tenant:", source.execute("SELECT cellshift.is_owned('1')").fetchone()[0], file=sys.stderr)
-    sequence_user.close(), locking_reader.close()
     time.sleep(22)
 finally:
     signal_target(signal.SIGCONT)

@@ -4,6 +4,8 @@
 # Expected: the cell that serves the tenant afterwards continues the numbers.
 # CONTROL=1 restarts the controller with its data, and restores nothing.
 . "$(dirname "$0")/../lib.sh"
+. "$(dirname "$0")/../support/sessions_and_nodes.bash"
+. "$(dirname "$0")/../support/failpoints.bash"
 . "$(dirname "$0")/../support/operator_functions.bash"
 start_cluster
 create_fixture
@@ -18,12 +20,9 @@ insert_tickets || exit
 start_ready_move
 insert_tickets || exit
 kill_process router-1 # A router would end the attempt before the restore.
-# A transaction that has called nextval makes the step after the seal wait for 100 ms.
-run_on_source "BEGIN" "SELECT nextval('ticket_number_1')" "SELECT pg_sleep(6)" "ROLLBACK" >/dev/null 2>&1 &
-"$PYTHON" "$(dirname "$0")/../support/kill_at_seal.py" "$CELL_1_DSN" "$CELL_2_DSN" "$(get_pid mover-1)" "$(get_pid controller-1)" &
-sleep 1
-timeout 5 cellshift move cutover 1 >/dev/null 2>&1
-wait
+prevent_recovery
+suspend_mover_after_seal
+kill_process controller-1; kill_process mover-1
 has_fence_state "$CELL_1_DSN" 1 sealed && has_fence_state "$CELL_2_DSN" 1 importing || exit
 
 if [ -n "${CONTROL:-}" ]; then
