@@ -40,27 +40,33 @@ test-binary:
 
 # Results are not cached, because they depend on PostgreSQL and on the binary.
 test: postgres test-binary ## Run all tests but those of test-bugs
-	@$(if $(UNIT_PACKAGES),$(TEST) -timeout=80m -p $(TEST_JOBS) -parallel $(TEST_JOBS) $(UNIT_PACKAGES) $(TEST_FLAGS))
-	@$(if $(CLUSTER_PACKAGES),$(TEST) -timeout=80m -p $(CORE_COUNT) -parallel $$(($(CORE_COUNT) / 2 + 1)) $(CLUSTER_PACKAGES) $(TEST_FLAGS))
-	@$(if $(EXCLUSIVE_PACKAGES),$(TEST) -timeout=80m -p 1 $(EXCLUSIVE_PACKAGES) $(TEST_FLAGS))
+	@status=0; \
+	$(if $(UNIT_PACKAGES),$(TEST) -timeout=80m -p $(TEST_JOBS) -parallel $(TEST_JOBS) $(UNIT_PACKAGES) $(TEST_FLAGS) || status=1;) \
+	$(if $(CLUSTER_PACKAGES),$(TEST) -timeout=80m -p $(CORE_COUNT) -parallel $$(($(CORE_COUNT) / 2 + 1)) $(CLUSTER_PACKAGES) $(TEST_FLAGS) || status=1;) \
+	$(if $(EXCLUSIVE_PACKAGES),$(TEST) -timeout=80m -p 1 $(EXCLUSIVE_PACKAGES) $(TEST_FLAGS) || status=1;) \
+	exit $$status
 
 test-bugs: postgres test-binary ## Run the scripts that reproduce open and fixed bugs
 	$(TEST) -timeout=0 ./test/bugs -run 'TestScripts/$(SCRIPTS)' -scripts $(TEST_FLAGS)
 
 # One package runs at a time, because the measured times must not include waits for the CPU.
 test-time-limits: postgres test-binary ## Assert the promised waits, recovery times and WAL budget; needs an idle machine
-	$(TIMED_TEST) ./test/faults -run 'TestFaultAtEachCutoverStep|TestTenantIsServedWithoutAQuorum|TestSourceStaysWithinTheWALBudget' -time-limits
-	$(TIMED_TEST) ./test/promises -run 'TestPromisesHoldWhile(Movers|Routers)|TestWriteIsRefused' -time-limits
-	$(TIMED_TEST) ./test/manyrouters -time-limits
-	$(TIMED_TEST) ./test/fieldfailures -run TestRandomTransfersAndFaultsLoseNoRow -transfers 30s
+	status=0; \
+	$(TIMED_TEST) ./test/faults -run 'TestFaultAtEachCutoverStep|TestTenantIsServedWithoutAQuorum|TestSourceStaysWithinTheWALBudget' -time-limits || status=1; \
+	$(TIMED_TEST) ./test/promises -run 'TestPromisesHoldWhile(Movers|Routers)|TestWriteIsRefused' -time-limits || status=1; \
+	$(TIMED_TEST) ./test/manyrouters -time-limits || status=1; \
+	$(TIMED_TEST) ./test/fieldfailures -run TestRandomTransfersAndFaultsLoseNoRow -transfers 30s || status=1; \
+	exit $$status
 
 test-faults: postgres ## Run the long fault tests
 	go test -count=1 -timeout=0 -v ./test/faults -long -cutovers=$(CUTOVERS) -seed=$(SEED) $(TEST_FLAGS)
 
 lint: $(GOLANGCI_LINT) ## Run gofmt, golangci-lint and go vet
-	@unformatted=$$(gofmt -l $$(git ls-files '*.go')) && test -z "$$unformatted" || { echo "Run gofmt on: $$unformatted"; exit 1; }
-	$(GOLANGCI_LINT) run ./...
-	go vet ./...
+	@status=0; \
+	unformatted=$$(gofmt -l $$(git ls-files '*.go')) && test -z "$$unformatted" || { echo "Run gofmt on: $$unformatted"; status=1; }; \
+	$(GOLANGCI_LINT) run ./... || status=1; \
+	go vet ./... || status=1; \
+	exit $$status
 
 $(GOLANGCI_LINT):
 	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

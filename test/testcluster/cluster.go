@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -147,7 +148,11 @@ func (c *Cluster) finishTest() {
 	if !c.t.Failed() {
 		return
 	}
-	for _, status := range c.ListProcesses() {
+	// The movers' logs come first, because they explain most failures and a long report is cut.
+	statuses := c.ListProcesses()
+	isMover := func(status local.ProcessStatus) bool { return status.Role == local.RoleMover }
+	movers := slices.DeleteFunc(slices.Clone(statuses), func(status local.ProcessStatus) bool { return !isMover(status) })
+	for _, status := range append(movers, slices.DeleteFunc(statuses, isMover)...) {
 		c.t.Logf("log of %s:\n%s", status.Name, c.GetProcess(status.Name).ReadLogTail(logTailLineCount))
 		if root := os.Getenv("CELLSHIFT_TEST_LOGS"); root != "" {
 			directory := filepath.Join(root, strings.ReplaceAll(c.t.Name(), "/", "-"))
