@@ -168,6 +168,12 @@ BEGIN
     PERFORM cellshift_admin.execute_as((SELECT nspowner FROM pg_namespace WHERE nspname = 'cellshift'), format('SELECT cellshift.advance_catalog_version(%s)', change_level));
 END $$;
 
+CREATE OR REPLACE FUNCTION cellshift_admin.lock_ddl_tenant(tenant_key text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM cellshift_admin.execute_as((SELECT nspowner FROM pg_namespace WHERE nspname = 'cellshift'), format('SELECT cellshift.lock_ddl_tenant(%L)', tenant_key));
+END $$;
+
 CREATE OR REPLACE FUNCTION cellshift_admin.record_type_origins(type_oids oid[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN

@@ -185,7 +185,9 @@ func (view MaterializedView) Refresh(ctx context.Context, pool *pg.Pool, tenant 
 			return err
 		}
 		// The server itself runs the view's query as its owner. One query string is one transaction. The tenant's name exempts its rows from hide_unowned.
-		results, err := conn.PgConn().Exec(ctx, timeoutSQL+"SET LOCAL cellshift.checked_tenant = "+pg.QuoteLiteral(tenant)+"; SET LOCAL lock_timeout = '50ms'; SET LOCAL row_security = on; "+contexts[view.OID].GetEnterSQL()+
+		// With cellshift.ddl_tenant, the event trigger does not take the refresh for that tenant's write.
+		results, err := conn.PgConn().Exec(ctx, timeoutSQL+"SET LOCAL cellshift.checked_tenant = "+pg.QuoteLiteral(tenant)+"; SET LOCAL cellshift.ddl_tenant = "+pg.QuoteLiteral(tenant)+
+			"; SET LOCAL lock_timeout = '50ms'; SET LOCAL row_security = on; "+contexts[view.OID].GetEnterSQL()+
 			pg.GetOwnerCommandSQL(view.Name, view.GetRefreshSQL(), view.getRefreshCommand())+
 			fmt.Sprintf("; SELECT xmin FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) %d", view.OID)).ReadAll()
 		if timeoutSQL != "" && pg.HasCode(err, pgerrcode.QueryCanceled) && ctx.Err() == nil {

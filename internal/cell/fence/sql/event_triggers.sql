@@ -1,5 +1,5 @@
 -- The event triggers, which update the fence in the transaction of a migration. This is a template for the
--- schemas cellshift and cellshift_admin, each of which defines update_fence, offset_sequences, restore_access, advance_catalog_version and record_type_origins.
+-- schemas cellshift and cellshift_admin, each of which defines lock_ddl_tenant, update_fence, offset_sequences, restore_access, advance_catalog_version and record_type_origins.
 -- It reads only the system catalogs.
 
 -- True if one of functions, or an expression or a reference to a function that this transaction has stored, can reach a session-level
@@ -102,6 +102,33 @@ BEGIN
     END IF;
 END $$;
 
+-- A command that changes a permanent object is a write of the session's tenant. A transaction checks that once: it then has the tenant's lock,
+-- or is a writer that the start of an export waits for. A rollback to a savepoint discards the setting together with the lock.
+CREATE OR REPLACE FUNCTION @schema@.guard_ddl(is_drop boolean) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    tenant_key text := nullif(current_setting('cellshift.checked_tenant', true), '');
+    is_write boolean;
+    skips_event_triggers boolean;
+BEGIN
+    IF tenant_key IS NULL OR tenant_key = current_setting('cellshift.ddl_tenant', true) THEN
+        RETURN;
+    ELSIF is_drop THEN
+        is_write := EXISTS (SELECT FROM pg_event_trigger_dropped_objects()
+            WHERE original AND NOT is_temporary AND coalesce(schema_name, '') NOT IN ('cellshift', 'cellshift_admin'));
+    ELSE
+        is_write := EXISTS (SELECT FROM pg_event_trigger_ddl_commands()
+            WHERE command_tag <> 'REINDEX' AND coalesce(schema_name, '') NOT IN ('pg_temp', 'cellshift', 'cellshift_admin'));
+    END IF;
+    IF is_write AND to_regproc('cellshift.lock_ddl_tenant') IS NOT NULL THEN
+        PERFORM set_config('cellshift.ddl_tenant', tenant_key, true);
+        PERFORM @skip_event_triggers@;
+        skips_event_triggers := FOUND;
+        PERFORM @schema@.lock_ddl_tenant(tenant_key);
+        PERFORM set_config('session_replication_role', 'origin', true) WHERE skips_event_triggers;
+    END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION @schema@.handle_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
@@ -122,6 +149,7 @@ BEGIN
         END IF;
         RETURN;
     ELSIF TG_EVENT <> 'table_rewrite' THEN
+        PERFORM @schema@.guard_ddl(TG_EVENT = 'sql_drop');
         PERFORM @schema@.record_ddl(TG_EVENT = 'sql_drop'), @schema@.record_types(TG_EVENT = 'sql_drop');
     END IF;
     IF TG_EVENT = 'sql_drop' THEN

@@ -21,6 +21,17 @@ BEGIN
         AND NOT EXISTS (SELECT FROM cellshift.attached_partition WHERE (root, relation, attachment_id) = (fenced_root, inhrelid, pg_inherits.xmin::text));
 END $$;
 
+-- Makes a freeze of the tenant wait for this transaction, or refuses it as a write.
+CREATE OR REPLACE FUNCTION cellshift.lock_ddl_tenant(tenant_key text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    current_state text := cellshift.lock_tenant(tenant_key);
+BEGIN
+    IF current_state NOT IN ('active', 'exporting') THEN
+        PERFORM cellshift.raise_refusal(tenant_key, current_state);
+    END IF;
+END $$;
+
 -- Updates the fence of relations, and of the tables whose rules read them. It enables a trigger that the statement
 -- has disabled only on a cell that must refuse a tenant's writes. Elsewhere Install does that, and the mover detects it.
 CREATE OR REPLACE FUNCTION cellshift.reconcile_tables(relations oid[]) RETURNS void
@@ -41,6 +52,15 @@ BEGIN
         WHERE tgname = 'cellshift_truncate' AND tgrelid NOT IN (SELECT relation FROM cellshift.fenced_table)
             AND EXISTS (SELECT FROM pg_class WHERE oid = ANY (relations) AND relkind = 'p'));
     relations := relations || ARRAY(SELECT relation FROM cellshift.fenced_table WHERE definition_digest = '' AND cellshift.get_array(definition, 'provisional_tables')::oid[] && relations);
+
+    -- The migration commits before a freeze or after it, so the mover's last check of the catalog is final. The lock precedes every
+    -- call of refuses_tenants, whose result a seal changes. A table without a rule can get one later, and then has rows of a tenant.
+    IF EXISTS (SELECT FROM pg_class, cellshift.installation WHERE oid = ANY (relations) AND oid <> ALL (unfenced_tables) AND relkind IN ('r', 'p') AND relpersistence <> 't')
+        OR EXISTS (SELECT FROM cellshift.fenced_table WHERE quoted_name = ANY (ARRAY(SELECT cellshift.quote_table(unnest(relations)))))
+        OR EXISTS (SELECT FROM cellshift.fenced_table JOIN pg_class ON oid = relation AND NOT relispartition
+            WHERE relation = ANY (relations) OR (ancestors || cellshift.get_array(definition, 'referenced')::oid[]) && relations) THEN
+        PERFORM cellshift.lock_exporting_tenants('infinity');
+    END IF;
 
     FOR affected IN
         SELECT oid FROM pg_class WHERE oid = ANY (relations) AND relkind IN ('r', 'p') AND relpersistence <> 't'
@@ -68,18 +88,12 @@ BEGIN
     LOOP
         PERFORM cellshift.create_trigger_function(affected);
         IF affected = ANY (relations) THEN
-            PERFORM cellshift.create_triggers(affected, EXISTS (SELECT FROM cellshift.ownership WHERE has_departed OR state IN ('importing', 'sealed')));
+            PERFORM cellshift.create_triggers(affected, cellshift.refuses_tenants());
             PERFORM cellshift.record_new_partitions(affected);
         END IF;
     END LOOP;
     IF FOUND THEN
         PERFORM cellshift.bind_owner_functions();
-    END IF;
-    -- A table without a rule can get one later, and then has rows of a tenant.
-    IF FOUND OR EXISTS (SELECT FROM pg_class, cellshift.installation
-        WHERE oid = ANY (relations) AND oid <> ALL (unfenced_tables) AND relkind IN ('r', 'p') AND relpersistence <> 't') THEN
-        -- The migration commits before a freeze or after it, so the mover's last check of the catalog is final.
-        PERFORM cellshift.lock_exporting_tenants('infinity');
     END IF;
     PERFORM cellshift.guard_new_sequence(oid) FROM pg_class WHERE oid = ANY (relations) AND relkind = 'S';
     PERFORM cellshift.check_replaced_columns(relations), cellshift.follow_row_security(relations);

@@ -8,13 +8,20 @@ LANGUAGE sql STABLE RETURN ARRAY(
     SELECT attname::text FROM pg_constraint CROSS JOIN unnest(conkey) WITH ORDINALITY AS key(number, key_index)
     JOIN pg_attribute ON attrelid = root AND attnum = number WHERE conrelid = root AND contype = 'p' ORDER BY key_index);
 
+-- True if this cell must refuse some tenant's writes, or if the transaction's snapshot is too old to tell.
+CREATE OR REPLACE FUNCTION cellshift.refuses_tenants() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM cellshift.ownership WHERE state IN ('importing', 'sealed')) OR cellshift.has_departed_tenant(cellshift.list_exporting_tenants());
+END $$;
+
 -- The table's entry in the tenancy file, or else its first default column, or else its foreign keys. NULL if it has none of these.
 -- Foreign keys are a guess, and count only on a cell that must refuse a tenant's writes: no move cuts over while a table has no rule.
 CREATE OR REPLACE FUNCTION cellshift.find_provisional_rule(root oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     settings cellshift.installation := (SELECT installation FROM cellshift.installation);
-    has_copy boolean := EXISTS (SELECT FROM cellshift.ownership WHERE has_departed OR state IN ('importing', 'sealed'));
+    has_copy boolean := cellshift.refuses_tenants();
 BEGIN
     RETURN CASE WHEN root <> ALL (settings.unfenced_tables) THEN coalesce(
         settings.missing_rules -> cellshift.quote_table(root),

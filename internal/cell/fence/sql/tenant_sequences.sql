@@ -26,19 +26,17 @@ BEGIN
     WHERE kind = 'tenant' AND (SELECT kind FROM rule WHERE concat(schema_name, chr(1), sequence_name) ~ expression ORDER BY ordinality LIMIT 1) = 'tenant';
 END $$;
 
--- An application can create a tenant's sequence on demand. That is a write of the session's tenant, and of the tenant in the sequence's name.
+-- An application can create a tenant's sequence on demand. That is also a write of the tenant in the sequence's name.
 -- On a copy, only a mover may create it: nextval would repeat the owner's values, and a cutover would take it for one that the tenant has dropped.
 CREATE OR REPLACE FUNCTION cellshift.guard_new_sequence(sequence_oid oid) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     tenant_key text;
-    is_own_sequence boolean;
     current_state text;
     sequence_name text := (SELECT format('%I.%I', nspname, relname) FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = sequence_oid);
 BEGIN
-    FOR tenant_key, is_own_sequence IN
-        SELECT cellshift.get_checked_tenant(), false WHERE cellshift.get_checked_tenant() IS NOT NULL
-        UNION ALL SELECT tenant COLLATE "default", true FROM cellshift.ownership
+    FOR tenant_key IN
+        SELECT tenant COLLATE "default" FROM cellshift.ownership
         WHERE (SELECT sequence_rules @> '[{"kind": "tenant"}]' FROM cellshift.installation) AND (has_departed OR state IN ('exporting', 'importing', 'sealed'))
             AND sequence_name IN (SELECT cellshift.list_sequence_names(tenant))
     LOOP
@@ -49,7 +47,7 @@ BEGIN
         current_state := cellshift.lock_tenant(tenant_key);
         IF current_state NOT IN ('active', 'exporting') THEN
             PERFORM cellshift.raise_refusal(tenant_key, current_state);
-        ELSIF is_own_sequence AND cellshift.get_state(tenant_key) IN ('importing', 'sealed') THEN
+        ELSIF cellshift.get_state(tenant_key) IN ('importing', 'sealed') THEN
             -- lock_tenant has admitted `cellshift migrate`. The event trigger lets only errors of class 40 fail a statement.
             RAISE EXCEPTION 'this migration creates sequence % of tenant %, but this cell has only a copy of that tenant', sequence_name, tenant_key
                 USING ERRCODE = 'transaction_integrity_constraint_violation',
