@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"strings"
 	"time"
 
@@ -22,37 +21,6 @@ type Querier interface {
 	Exec(ctx context.Context, sql string, arguments ...any) (pgconn.CommandTag, error)
 	Query(ctx context.Context, sql string, arguments ...any) (pgx.Rows, error)
 	QueryRow(ctx context.Context, sql string, arguments ...any) pgx.Row
-}
-
-// sessionSettings make the text form of every value, and the meaning of every
-// generated statement, independent of server, database and role defaults. search_path has no
-// schema in which an application's role could create a better match for a function or an operator.
-var sessionSettings = map[string]string{
-	"application_name":                    "cellshift",
-	"client_encoding":                     "UTF8",
-	"DateStyle":                           "ISO, YMD",
-	"IntervalStyle":                       "postgres",
-	"TimeZone":                            "UTC",
-	"bytea_output":                        "hex",
-	"extra_float_digits":                  "3",
-	"lc_monetary":                         "C",
-	"xmloption":                           "content",
-	"array_nulls":                         "on",
-	"standard_conforming_strings":         "on",
-	"search_path":                         "pg_catalog, pg_temp",
-	"quote_all_identifiers":               "off",
-	"transform_null_equals":               "off",
-	"gin_fuzzy_search_limit":              "0",
-	"default_tablespace":                  "",
-	"row_security":                        "off",
-	"jit":                                 "off",
-	"statement_timeout":                   "0",
-	"lock_timeout":                        "0",
-	"idle_in_transaction_session_timeout": "0",
-	"idle_session_timeout":                "0",
-	"default_transaction_isolation":       "read committed",
-	"synchronous_commit":                  "on",
-	"client_min_messages":                 "warning",
 }
 
 // GetKeepaliveSettings returns the settings with which the server ends an idle session
@@ -75,20 +43,17 @@ func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
 			return nil, fmt.Errorf("the DSN has no value for %s", keyword)
 		}
 	}
-	maps.Copy(config.RuntimeParams, sessionSettings)
-	maps.Copy(config.RuntimeParams, GetKeepaliveSettings())
+	pinSettings(config.RuntimeParams)
 	expectedCell := config.RuntimeParams[expectedCellParameter]
 	delete(config.RuntimeParams, expectedCellParameter)
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		if err := checkExpectedCell(ctx, conn, expectedCell); err != nil {
+		if err := setUpSession(ctx, conn); err != nil {
 			return err
 		}
-		if config.RuntimeParams[moverParameter] != "" {
-			if err := conn.Exec(ctx, markMoverSQL).Close(); err != nil {
-				return err
-			}
+		if err := checkExpectedCell(ctx, conn, expectedCell); err != nil || config.RuntimeParams[moverParameter] == "" {
+			return err
 		}
-		return disableTransactionTimeout(ctx, conn)
+		return conn.Exec(ctx, markMoverSQL).Close()
 	}
 	config.OnNotice = closeAfterCancelledStandbyWait
 	selectPrimary(&config.Config)
@@ -96,14 +61,6 @@ func ParseConfig(dsn domain.DSN) (*pgx.ConnConfig, error) {
 		config.ConnectTimeout = connectTimeout
 	}
 	return config, nil
-}
-
-// disableTransactionTimeout is separate from sessionSettings because a server before PostgreSQL 17 refuses the parameter.
-func disableTransactionTimeout(ctx context.Context, conn *pgconn.PgConn) error {
-	if version := conn.ParameterStatus("server_version"); version < "17" {
-		return nil
-	}
-	return conn.Exec(ctx, "SET transaction_timeout = 0").Close()
 }
 
 // Connect opens a session as ParseConfig describes. Its text is lossless in every database encoding.
@@ -144,10 +101,10 @@ func ResetSession(ctx context.Context, conn *pgx.Conn) error {
 	if conn.PgConn().TxStatus() != 'I' {
 		return errors.New("the session is in a transaction")
 	}
-	if err := conn.PgConn().Exec(ctx, "RESET ALL; SELECT pg_advisory_unlock_all(); "+markMoverSQL).Close(); err != nil {
+	if err := setUpSession(ctx, conn.PgConn()); err != nil {
 		return err
 	}
-	return disableTransactionTimeout(ctx, conn.PgConn())
+	return conn.PgConn().Exec(ctx, "SELECT pg_advisory_unlock_all(); "+markMoverSQL).Close()
 }
 
 // Close ends a session, also when the context of its work is cancelled.

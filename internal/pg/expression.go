@@ -110,7 +110,7 @@ func readDefaultSettings(ctx context.Context, conn *pgx.Conn) (map[string]string
 			delete(config.RuntimeParams, name)
 		}
 	}
-	unpinned, err := ConnectConfig(ctx, config)
+	unpinned, err := ConnectConfig(keepLoginSettings(ctx), config)
 	if err != nil {
 		return nil, err
 	}

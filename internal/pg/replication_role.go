@@ -57,6 +57,9 @@ func (access SlotAccess) OpenSession(ctx context.Context, config *pgconn.Config)
 	if access.UsesReplicationRole() {
 		config.User = access.replicationRole
 		config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+			if err := setUpSession(ctx, conn); err != nil {
+				return err
+			}
 			results, err := conn.Exec(ctx, "SELECT "+serverInstanceSQL).ReadAll()
 			if err != nil {
 				return err
@@ -64,7 +67,7 @@ func (access SlotAccess) OpenSession(ctx context.Context, config *pgconn.Config)
 			if actual := string(results[0].Rows[0][0]); actual != access.serverInstance {
 				return fmt.Errorf("the database and start time of the primary are %s, expected %s", actual, access.serverInstance)
 			}
-			return disableTransactionTimeout(ctx, conn)
+			return nil
 		}
 	}
 	return pgconn.ConnectConfig(ctx, config)

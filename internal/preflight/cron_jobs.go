@@ -74,8 +74,7 @@ func listCronJobs(ctx context.Context, conn *pgx.Conn, cell domain.CellName) ([]
 		return nil, err
 	}
 	config := conn.Config()
-	config.Database, config.RuntimeParams["row_security"] = *cronDatabase, "off"
-	config.AfterConnect = nil // It admits only the cell's own database.
+	pg.SelectOtherDatabase(&config.Config, *cronDatabase)
 	var jobs []cronJob
 	cronConn, err := pg.ConnectConfig(ctx, config)
 	if err == nil {

@@ -10,13 +10,13 @@ import (
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
-// checkEventTriggers refuses a cell without fence.HasEventTriggers. A target has the old copy after a revert, whose cutover waits for them instead.
+// checkEventTriggers refuses a cell that fails fence.ProbeEventTriggers. A target has the old copy after a revert, whose cutover waits for them instead.
 func (r *run) checkEventTriggers(ctx context.Context) (problems []*problem, err error) {
 	if r.IsRevert {
 		return nil, nil
 	}
 	checkCell := func(conn *pgx.Conn, name domain.CellName) error {
-		exists, err := fence.HasEventTriggers(ctx, conn)
+		exists, err := fence.ProbeEventTriggers(ctx, conn)
 		if err == nil && !exists {
 			problems = append(problems, newBlocker("privileges",
 				fmt.Sprintf("cell %s lacks the fence's event triggers, so after a migration it could accept and lose the writes of a tenant that has left", name),

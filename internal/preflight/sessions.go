@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cellshift/cellshift/internal/cell/throttle"
@@ -29,7 +30,14 @@ type session struct {
 func ConfigureSession(config *pgx.ConnConfig) {
 	// Almost every statement runs once, so preparing it would only add a round trip.
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec
-	config.RuntimeParams["default_transaction_read_only"] = "on"
+	// As a startup parameter, the setting would fail a login trigger that writes.
+	setUp := config.AfterConnect
+	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		if err := setUp(ctx, conn); err != nil {
+			return err
+		}
+		return conn.Exec(ctx, "SET default_transaction_read_only = on").Close()
+	}
 	config.RuntimeParams["max_parallel_workers_per_gather"] = "0"
 	// One connection of a session is idle for as long as the other scans.
 	config.RuntimeParams["idle_session_timeout"] = "0"

@@ -36,7 +36,7 @@ SELECT current_setting('server_version_num')::int / 10000, current_setting('wal_
        concat_ws(' ', d.datcollate, COALESCE(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale')),
        quote_ident(current_user), quote_ident(d.datname),
        r.rolsuper OR r.rolreplication OR EXISTS (SELECT FROM pg_roles WHERE rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')),
-       has_database_privilege(d.oid, 'CREATE'), pg_has_role('pg_read_all_stats', 'USAGE'),
+       has_database_privilege(d.oid, 'CREATE'), pg_has_role('pg_read_all_stats', 'USAGE'), current_setting('track_activities')::boolean,
        ` + pg.CanDisplaceStandbySQL + `
 FROM pg_database d, pg_roles r WHERE d.datname = current_database() AND r.rolname = current_user`
 
@@ -53,7 +53,7 @@ type cellSettings struct {
 	canReplicate, canCreate, canReadStats                       bool
 	canSetReplicationRole, canSetDeadlockTimeout, canUseOrigins bool
 	canDisplaceStandby                                          bool
-	lacksOrigins                                                bool
+	lacksOrigins, tracksActivities                              bool
 	missingCatalogPrivileges                                    []string
 }
 
@@ -80,7 +80,7 @@ func readSettings(ctx context.Context, q pg.Querier) (cellSettings, error) {
 	var s cellSettings
 	err := q.QueryRow(ctx, readSettingsSQL).Scan(&s.majorVersion, &s.walLevel, &s.maxWALSenders, &s.maxSlots, &s.otherSlotCount,
 		&s.allowsPgoutput, &s.maxRetainedWALBytes, &s.walBufferBytes, &s.maxConnections,
-		&s.encoding, &s.collation, &s.role, &s.database, &s.canReplicate, &s.canCreate, &s.canReadStats, &s.canDisplaceStandby)
+		&s.encoding, &s.collation, &s.role, &s.database, &s.canReplicate, &s.canCreate, &s.canReadStats, &s.tracksActivities, &s.canDisplaceStandby)
 	for name, canSet := range map[string]*bool{"session_replication_role": &s.canSetReplicationRole, "deadlock_timeout": &s.canSetDeadlockTimeout} {
 		if err != nil {
 			break
@@ -141,7 +141,8 @@ func (r *run) checkSettings(ctx context.Context) (problems []*problem, err error
 			fmt.Sprintf("choose a target database that was created with ENCODING '%s'", source.encoding)))
 	}
 	if !r.IsRevert {
-		problems = slices.Concat(problems, source.checkRetention(sourceSubject, r.WALBudgetBytes), target.checkRetention(targetSubject, r.WALBudgetBytes))
+		problems = slices.Concat(problems, source.checkRetention(sourceSubject, r.WALBudgetBytes), target.checkRetention(targetSubject, r.WALBudgetBytes),
+			source.checkActivityTracking(sourceSubject), target.checkActivityTracking(targetSubject))
 	}
 	if !r.Thorough {
 		return problems, nil
@@ -209,6 +210,13 @@ func (s cellSettings) checkRetention(subject string, budgetBytes int64) []*probl
 			maxRetentionFactor, textformat.FormatBytes(budgetBytes)),
 		"run @sql@, which limits every slot of the server, or raise --wal-budget to half of that setting",
 		[]string{fmt.Sprintf("ALTER SYSTEM SET max_slot_wal_keep_size = '%dMB'", maxRetentionFactor*budgetBytes>>20), "SELECT pg_reload_conf()"}}})
+}
+
+// checkActivityTracking requires pg_stat_activity.xact_start, by which a move finds long writers and the sessions of paused movers.
+func (s cellSettings) checkActivityTracking(subject string) []*problem {
+	return listUnmet(subject, newBlocker, []requirement{{s.tracksActivities, "settings",
+		"has track_activities = off, so a move could neither report nor end the transactions that delay it",
+		runOnly, []string{"ALTER SYSTEM SET track_activities = on", "SELECT pg_reload_conf()"}}})
 }
 
 func (s cellSettings) adviseOnConnections(subject string) []*problem {

@@ -169,4 +169,4 @@ CREATE OR REPLACE VIEW cellshift.catalog_version AS
 SELECT (schema_sum + trigger_sum)::bigint AS schema_version, (code_sum + trigger_sum)::bigint AS code_version, lock_sum::bigint AS lock_version
 FROM (SELECT coalesce(sum(schema_increment), 0), coalesce(sum(code_increment), 0), coalesce(sum(lock_increment), 0) FROM cellshift.catalog_change) AS sums(schema_sum, code_sum, lock_sum),
     (SELECT sum(xmin::text::bigint) FROM pg_event_trigger WHERE evtname IN ('cellshift_ddl_command_end', 'cellshift_sql_drop') AND evtenabled = 'A' AND evttags IS NULL
-        HAVING count(*) = 2) AS triggers(trigger_sum);
+        HAVING count(*) = 2 AND current_setting('event_triggers', true) IS DISTINCT FROM 'off') AS triggers(trigger_sum);

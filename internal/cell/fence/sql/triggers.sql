@@ -93,8 +93,12 @@ BEGIN
     RETURN (SELECT json_object_agg(relation, description) FROM cellshift.defective_table);
 END $$;
 
+-- From PostgreSQL 17, the setting event_triggers disables them for the server, a database or a role.
 CREATE OR REPLACE FUNCTION cellshift.has_event_triggers() RETURNS boolean
-LANGUAGE sql STABLE RETURN (
+LANGUAGE sql STABLE RETURN current_setting('event_triggers', true) IS DISTINCT FROM 'off' AND NOT EXISTS (
+    SELECT FROM pg_db_role_setting, unnest(setconfig) AS setting
+    WHERE (setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database()) OR setdatabase = 0 AND setrole <> 0)
+        AND CASE WHEN starts_with(setting, 'event_triggers=') THEN NOT split_part(setting, '=', 2)::boolean END) AND (
     SELECT count(*) = 2 FROM pg_event_trigger WHERE evtname IN ('cellshift_ddl_command_end', 'cellshift_sql_drop') AND evtenabled = 'A');
 
 -- Executes DDL that the event trigger ignores.
