@@ -35,7 +35,9 @@ const (
 		SELECT concat_ws('/', oid, ` + relationContentSQL + `) FROM relations
 		UNION ALL SELECT concat_ws('/', oid, nspname) FROM pg_namespace WHERE oid IN (
 			SELECT relnamespace FROM relations UNION SELECT typnamespace FROM pg_type WHERE oid >= 16384 AND typtype IN ('e', 'd', 'r'))) contents(content)`
-	fileSumSQL = `(SELECT coalesce(sum(relfilenode::bigint), 0)::text FROM relations)`
+	// attachedTablesFormat selects the partitions among the OIDs of an array. A local table that is attached takes the rule of its root.
+	attachedTablesFormat = `SELECT oid::text::xid FROM pg_class WHERE oid = ANY ('{%s}'::oid[]) AND relispartition`
+	fileSumSQL           = `(SELECT coalesce(sum(relfilenode::bigint), 0)::text FROM relations)`
 	// replicaWriteSQL selects the time from which no link counts as enforced, or NULL. It has no row on a cell without the fence.
 	replicaWriteSQL = `SELECT nullif(pg_sequence_last_value(oid), 0)::text::xid FROM pg_class WHERE relname = 'replica_write' AND relnamespace = to_regnamespace('cellshift')`
 	functionsSQL    = `SELECT oid FROM pg_proc WHERE oid >= 16384 AND pronamespace = to_regnamespace('cellshift')`
@@ -133,8 +135,9 @@ func readSplitDigest(ctx context.Context, querier pg.Querier, ignoredOIDs []uint
 	for _, relation := range relations {
 		fmt.Fprintf(&dependencies, ", '%d'::regclass", relation)
 	}
+	attachedTablesSQL := fmt.Sprintf(attachedTablesFormat, strings.Join(sliceutil.Map(ignoredOIDs, func(oid uint32) string { return fmt.Sprint(oid) }), ","))
 	digest.objectDigestSQL = fmt.Sprintf(digestFormat, tablesCondition, "CASE WHEN cardinality(ARRAY[NULL"+dependencies.String()+"]) > 0 THEN 'now'::timestamptz::text END, "+fileSumSQL,
-		relationContentsSQL+" UNION ALL "+selectVersions(objectVersionsSQL)+" UNION ALL "+replicaWriteSQL)
+		relationContentsSQL+" UNION ALL "+selectVersions(objectVersionsSQL)+" UNION ALL "+replicaWriteSQL+" UNION ALL "+attachedTablesSQL)
 	err := querier.QueryRow(ctx, digest.objectDigestSQL, ignoredOIDs).Scan(&digest.objects, nil, &digest.fileSum)
 	if err == nil {
 		err = querier.QueryRow(ctx, "SELECT ARRAY("+functionsSQL+")").Scan(&digest.functionOIDs)
