@@ -26,6 +26,9 @@ const (
 )
 
 func (s operatorService) ApplyTenancy(ctx context.Context, request *cellshiftv1.ApplyTenancyRequest) (*cellshiftv1.ApplyTenancyResponse, error) {
+	if err := s.checkRoutersSupportGuardedRoles(request.GetFile()); err != nil {
+		return nil, err
+	}
 	return s.fleet.Admin.ApplyTenancy(ctx, request)
 }
 

@@ -1,4 +1,4 @@
-// Package presence tells operators which controllers, movers and routers run. No decision of the system depends on it.
+// Package presence tells operators which controllers, movers and routers run. No guarantee depends on it.
 //
 // A mover or router calls only one controller at a time. So each controller stores what it has heard, when that
 // changes, and a reader merges the records. The authority's load therefore does not grow with the number of calls.
