@@ -222,6 +222,7 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 
 // waitWhilePaused returns when the assignment changes or ctx ends.
 func (job *job) waitWhilePaused(ctx context.Context) error {
+	job.status.ClearRetry()
 	job.status.SetWaitingFor("the operator to resume the move")
 	job.isPaused.Store(true)
 	defer job.isPaused.Store(false)

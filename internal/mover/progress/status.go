@@ -129,6 +129,11 @@ func (status *Status) RecordProgress() {
 	status.updateFields(status.expireRetry)
 }
 
+// ClearRetry ends the display of the last error, for a try that will not call RecordProgress.
+func (status *Status) ClearRetry() {
+	status.updateFields(func() { status.retry.shownUntil = time.Time{} })
+}
+
 // expireRetry requires status.mutex.
 func (status *Status) expireRetry() {
 	if time.Now().After(status.retry.shownUntil) {
