@@ -63,8 +63,8 @@ func (h Handle) Start(command *exec.Cmd, detached bool) error {
 		defer runtime.UnlockOSThread()
 		err := command.Start()
 		started <- err
-		if err == nil {
-			_ = command.Wait() // The log has the cause of the exit.
+		if err == nil && command.Wait() != nil {
+			h.logExitStatus(command.ProcessState)
 		}
 	}()
 	if err := <-started; err != nil {
@@ -72,6 +72,14 @@ func (h Handle) Start(command *exec.Cmd, detached bool) error {
 	}
 	_, err = pidFile.WriteString(strconv.Itoa(command.Process.Pid) + "\n")
 	return err
+}
+
+// logExitStatus explains the end of a process that could not log it, as after a signal. It does not recreate a deleted LogFile.
+func (h Handle) logExitStatus(state *os.ProcessState) {
+	if logFile, err := os.OpenFile(h.LogFile, os.O_WRONLY|os.O_APPEND, 0); err == nil {
+		_, _ = fmt.Fprintf(logFile, "the process has ended with %v\n", state) // The caller has no other channel.
+		_ = logFile.Close()
+	}
 }
 
 func (h Handle) lockPIDFile() (*os.File, error) {
