@@ -14,6 +14,8 @@ import (
 const (
 	// minimumBudgetDivisor selects the part of the limit that direct clients cannot take from the routers' budget.
 	minimumBudgetDivisor = 10
+	// cutoverBurstCount exceeds the connections that a cutover, or a job's restart, opens before a sample can lower the budget.
+	cutoverBurstCount = 10
 	// allocationInterval limits how often the targets are computed, except for a router that has no connection.
 	allocationInterval = 10 * time.Millisecond
 	// timeSlice is how long a router keeps its only connection while other routers wait for one.
@@ -174,7 +176,8 @@ func (a *account) recordUsage(usage pg.ConnectionUsage, start time.Time, cellCou
 		// Direct clients with short connections are in no two samples.
 		otherCount = max(otherCount, len(usage.ClientProcessIDs)-max(a.reservedCount, routerCount))
 	}
-	available := usage.Limit - max(usage.GetCellshiftReserve(), usage.CellshiftCount) - otherCount - usage.GetHeadroom()
+	headroom := usage.GetHeadroom()
+	available := usage.Limit - otherCount - max(usage.GetCellshiftReserve()+headroom, usage.CellshiftCount+max(headroom, cutoverBurstCount))
 	a.budget = max(max(available, usage.Limit/minimumBudgetDivisor)/cellCount, 1)
 	a.sampleTime, a.unreportedIDs, a.isOutdated = start, unreportedIDs, true
 
