@@ -115,6 +115,15 @@ func waitForCurrentFence(t *testing.T, c *testcluster.Cluster, cellNumber int) {
 	})
 }
 
+// waitForLastUpgradeDDL returns when both cells have the current fence, and the objects of package idrange, which the controllers replace separately.
+// After READY, that DDL would restart the job, whose start waits for open writers.
+func waitForLastUpgradeDDL(t *testing.T, c *testcluster.Cluster) {
+	for cellNumber := 1; cellNumber <= 2; cellNumber++ {
+		waitForCurrentFence(t, c, cellNumber)
+		waitForValue(t, c, c.GetAppDSN(cellNumber), `SELECT to_regclass('cellshift.purged_position') IS NOT NULL`)
+	}
+}
+
 func TestUpgradeInMidCopy(t *testing.T) {
 	t.Parallel()
 	for name, isSuperuser := range map[string]bool{"superuser": true, "unprivileged": false} {
@@ -127,6 +136,7 @@ func TestUpgradeInMidCopy(t *testing.T) {
 				pgtest.Exec(t, c.GetTenantDSN(1, "1"), `INSERT INTO label SELECT count(*), 10, 1 FROM label; DELETE FROM note WHERE id = (SELECT min(id) FROM note)`)
 				pgtest.Exec(t, c.GetTenantDSN(1, "9"), `INSERT INTO proj VALUES (-1, 9); DELETE FROM proj WHERE id = -1`)
 			})
+			waitForLastUpgradeDDL(t, c)
 			c.MustRun("move", "limits", "1", "--max-rate", "0")
 			c.WaitForPhase(movingTenant, cellshiftv1.Phase_PHASE_READY)
 			writer := connectNeighbour(t, c, `BEGIN; INSERT INTO label VALUES (900, 5, 9)`)

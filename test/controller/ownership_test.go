@@ -97,11 +97,12 @@ func TestTenancyFileIsCheckedAgainAfterACommit(t *testing.T) {
 	c.RegisterCells(tenancyFile)
 	pgtest.Exec(t, c.GetAppDSN(1), "INSERT INTO labels VALUES (1, 2, 1)")
 	file := c.WriteTenancyFile("payer.yaml", tenancyFile+"tables:\n  public.labels: {column: payer_id}\n")
-	c.ArmFailpoint("controller-1", "controller/before-store-tenancy", "sleep=20s")
+	c.ArmFailpoint("controller-1", "controller/before-store-tenancy", "block")
 	results := make(chan testcluster.Result, 1)
 	go func() { results <- c.Run("tenancy", "apply", file) }()
 	c.WaitForFailpoint("controller/before-store-tenancy")
 	c.MustRun("move", "start", "1", "--to", "cell-2", "--wait")
+	c.DisarmFailpoint("controller-1", "controller/before-store-tenancy")
 	require.Contains(t, (<-results).Stderr, "cannot change")
 }
 
@@ -112,11 +113,12 @@ func TestTenancyCheckIsRepeatedAfterItsSessionIsTerminated(t *testing.T) {
 	file := c.WriteTenancyFile("tenancy.yaml", tenancyFile)
 	c.MustRun("tenancy", "apply", file)
 	c.MustRun("cell", "add", "cell-1", "--dsn", string(c.GetAdminDSN(1)))
-	c.ArmFailpoint("controller-1", "controller/before-check-tenancy", "sleep=3s")
+	c.ArmFailpoint("controller-1", "controller/before-check-tenancy", "block")
 	results := make(chan testcluster.Result, 1)
 	go func() { results <- c.Run("tenancy", "apply", file) }()
 	c.WaitForFailpoint("controller/before-check-tenancy")
 	pgtest.Exec(t, c.GetAdminDSN(1), "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'cellshift' AND pid <> pg_backend_pid()")
+	c.DisarmFailpoint("controller-1", "controller/before-check-tenancy")
 	result := <-results
 	require.Zero(t, result.ExitCode, result.Stderr)
 }

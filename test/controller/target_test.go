@@ -70,12 +70,13 @@ func TestCutoverWaitsForEqualDefinitions(t *testing.T) {
 
 	t.Log("a difference that appears after the last comparison aborts the attempt")
 	pgtest.Exec(t, c.GetAppDSN(1), `REFRESH MATERIALIZED VIEW totals WITH NO DATA`) // A populated view makes the gates run twice.
-	c.ArmFailpoint("mover-1", "gate/after-definitions", "stop")
+	c.ArmFailpoint("mover-1", "gate/after-definitions", "block")
+	c.ExtendCutoverTimeouts("mover-1")
 	c.MustRun("move", "start", "1", "--to", "cell-2")
 	c.WaitForFailpoint("gate/after-definitions")
 	const alterPolicySQL = `ALTER POLICY visible ON notes USING (id > 0)`
 	pgtest.Exec(t, c.GetAppDSN(1), alterPolicySQL)
-	c.Resume("mover-1")
+	c.DisarmFailpoint("mover-1", "gate/after-definitions")
 	requireWait(t, c, "1", "table public.notes: policy visible is", "(id > 0)")
 	require.Contains(t, c.GetMove("1").GetAttempts()[0].GetError(), "has changed since the cells were compared")
 

@@ -14,7 +14,7 @@ func TestNewGenerationStartsAfterTheOldOneHasEnded(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, application{})
 	f.startReadyMove()
-	f.ArmFailpoint(moverName, "round/after-apply", "sleep=8s")
+	f.ArmFailpoint(moverName, "round/after-apply", "block")
 	f.execThroughRouter(incrementSQL)
 	f.WaitForFailpoint("round/after-apply")
 	f.Suspend(moverName)
@@ -26,6 +26,7 @@ func TestNewGenerationStartsAfterTheOldOneHasEnded(t *testing.T) {
 	})
 	f.Resume(moverName)
 	f.waitForReason("the tenant's previous job on this mover to end")
+	f.DisarmFailpoint(moverName, "round/after-apply")
 
 	insertProjects := func(firstID int) {
 		for id := firstID; id < firstID+5; id++ {

@@ -25,11 +25,12 @@ func TestBatchOfSmallTablesDoesNotDeadlockWithAMigration(t *testing.T) {
 			pgtest.Exec(t, cluster.GetAppDSN(1), `INSERT INTO orgs VALUES (1); INSERT INTO a VALUES (1, 1); INSERT INTO z VALUES (1, 1)`)
 			cluster.RegisterCells("root: {table: orgs, key: id}\ndefault_columns: [org]")
 			migration := pgtest.Connect(t, cluster.GetAppDSN(lockedCell))
-			cluster.ArmFailpoint("mover-1", "copy/before-chunk", "sleep=1s")
+			cluster.ArmFailpoint("mover-1", "copy/before-chunk", "block")
 			cluster.MustRun("move", "start", tenant, "--to", "cell-2")
 			cluster.WaitForFailpoint("copy/before-chunk")
 			_, err := migration.Exec(t.Context(), `BEGIN; LOCK z`)
 			require.NoError(t, err)
+			cluster.DisarmFailpoint("mover-1", "copy/before-chunk")
 			cluster.WaitUntil(func(context.Context) error {
 				if rowCount := pgtest.QueryValue[int](t, cluster.GetAdminDSN(2), `SELECT count(*) FROM a`); rowCount != 1 {
 					return fmt.Errorf("table a has %d rows on the target, expected 1", rowCount)

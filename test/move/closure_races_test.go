@@ -50,6 +50,7 @@ func TestCutoverNoticesReferenceRowsThatChangeAfterTheScan(t *testing.T) {
 	source, target := cluster.GetAppDSN(1), cluster.GetAppDSN(2)
 	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--cutover", "manual")
 	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_READY)
+	cluster.ExtendCutoverTimeouts("mover-1")
 	repair := func() { requestWithoutWaiting(t, cluster, "cutover") }
 	// The second role makes the tables differ, so that the last two attempts compare keys instead of whole tables.
 	for index, late := range []struct {
@@ -61,11 +62,12 @@ func TestCutoverNoticesReferenceRowsThatChangeAfterTheScan(t *testing.T) {
 		{target, `UPDATE roles SET name = 'admin'`, `UPDATE roles SET name = 'viewer'`},
 	} {
 		conn := pgtest.Connect(t, late.dsn)
-		cluster.ArmFailpoint("mover-1", beforeFreeze, "sleep=500ms")
+		cluster.ArmFailpoint("mover-1", beforeFreeze, "block")
 		repair()
 		cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool { return cluster.CountFailpointTriggers("mover-1", beforeFreeze) > index })
 		_, err := conn.Exec(t.Context(), late.change)
 		require.NoError(t, err)
+		cluster.DisarmFailpoint("mover-1", beforeFreeze)
 		waitForRefusal(t, cluster, "with another name on cell cell-2")
 		cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool {
 			return strings.Count(cluster.ReadLog("mover-1"), "cutover attempt did not complete") > index
@@ -84,11 +86,13 @@ func TestFinalRoundNoticesADepartureFromATableWithOnlyOwnedParents(t *testing.T)
 	source := cluster.GetAppDSN(1)
 	pgtest.Exec(t, source, `INSERT INTO lines VALUES (5, 1, NULL, NULL), (6, 1, NULL, 5)`)
 	conn := pgtest.Connect(t, source)
-	cluster.ArmFailpoint("mover-1", beforeFreeze, "sleep=500ms")
+	cluster.ExtendCutoverTimeouts("mover-1")
+	cluster.ArmFailpoint("mover-1", beforeFreeze, "block")
 	cluster.MustRun("move", "start", tenant, "--to", "cell-2")
 	cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool { return cluster.CountFailpointTriggers("mover-1", beforeFreeze) > 0 })
 	_, err := conn.Exec(t.Context(), `UPDATE lines SET firm_id = 2 WHERE id = 5`)
 	require.NoError(t, err)
+	cluster.DisarmFailpoint("mover-1", beforeFreeze)
 	waitForRefusal(t, cluster, "(id)=(5) of tenant 2")
 	require.Contains(t, cluster.ReadLog("mover-1"), "drain: the target is not complete: waiting for the operator")
 }

@@ -87,17 +87,19 @@ func TestCutoverAndRevertWaitForBrokenReferences(t *testing.T) {
 
 	// These commit after the scan, so only the final round can find them.
 	const beforeFreeze = failpoint.Name("cutover/before-freeze")
+	cluster.ExtendCutoverTimeouts("mover-1")
 	repair := func() { pgtest.Exec(t, target, `UPDATE roles SET name = 'viewer'`) }
 	for index, late := range []struct{ change, expected, undo string }{
 		{`INSERT INTO lines VALUES (4, 1, 2)`, "(id)=(2) of tenant 2", `DELETE FROM lines WHERE id = 4`},
 		{`UPDATE letters SET firm_id = 2 WHERE id = 1`, "(id)=(1) of tenant 2", `UPDATE letters SET firm_id = 1 WHERE id = 1`},
 	} {
 		conn := pgtest.Connect(t, source)
-		cluster.ArmFailpoint("mover-1", beforeFreeze, "sleep=500ms")
+		cluster.ArmFailpoint("mover-1", beforeFreeze, "block")
 		repair()
 		cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool { return cluster.CountFailpointTriggers("mover-1", beforeFreeze) > index })
 		_, err := conn.Exec(t.Context(), late.change)
 		require.NoError(t, err)
+		cluster.DisarmFailpoint("mover-1", beforeFreeze)
 		waitForRefusal(t, cluster, late.expected)
 		repair = func() { pgtest.Exec(t, source, late.undo) }
 	}
@@ -137,13 +139,14 @@ func TestPurgeKeepsReferencedRows(t *testing.T) {
 	// The purge's first search cannot see this reference, whose transaction commits while the DELETE waits for its lock.
 	// The failpoint delays the deletion from stamps, which precedes that from letters.
 	const beforeDelete = failpoint.Name("cleanup/before-delete")
-	cluster.ArmFailpoint("mover-1", beforeDelete, "sleep=500ms")
+	cluster.ArmFailpoint("mover-1", beforeDelete, "block")
 	requestWithoutWaiting(t, cluster, "purge")
 	cluster.WaitForFailpoint(beforeDelete)
 	transaction, err := pgtest.Connect(t, cluster.GetAdminDSN(1)).Begin(t.Context())
 	require.NoError(t, err)
 	_, err = transaction.Exec(t.Context(), bypassFenceSQL+`INSERT INTO lines VALUES (4, 2, 1); SELECT FROM letters WHERE id = 1 FOR KEY SHARE`)
 	require.NoError(t, err)
+	cluster.DisarmFailpoint("mover-1", beforeDelete)
 	cluster.WaitForMove(tenant, func(*cellshiftv1.Move) bool { return countRows("pg_locks WHERE NOT granted") > 0 })
 	require.NoError(t, transaction.Commit(t.Context()))
 	require.Contains(t, cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_MOVED).GetError(), "(id, letter_id)=(4, 1) of tenant 2")

@@ -48,6 +48,7 @@ func runCheckpointDefects(t *testing.T, defects []checkpointDefect) {
 
 // flipWithDefect returns the rows of the old owner before the flip, and those of the new owner after it.
 func (tenant *tenant) flipWithDefect(defect checkpointDefect) (expected, actual []string) {
+	tenant.ExtendCutoverTimeouts(moverName) // The restart after a timeout would find the defect before the attempt does.
 	tenant.startReadyMove()
 	oldOwner, newOwner, command := sourceCell, targetCell, "cutover"
 	if defect.isAfterFlip {

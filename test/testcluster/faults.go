@@ -103,16 +103,23 @@ func (c *Cluster) GetLeader() (name string) {
 	return name
 }
 
-// ArmFailpoint makes a node run action (kill, stop or sleep=DURATION) the next time it reaches point.
+// ArmFailpoint makes a node run action (kill, stop, block or sleep=DURATION) the next time it reaches point.
 func (c *Cluster) ArmFailpoint(name string, point failpoint.Name, action string) {
 	c.t.Helper()
 	c.requestFailpoints(name, http.MethodPut, point, action)
 }
 
-// DisarmFailpoint undoes ArmFailpoint. The node must be running and not suspended.
+// DisarmFailpoint undoes ArmFailpoint, and ends the action block. The node must be running and not suspended.
 func (c *Cluster) DisarmFailpoint(name string, point failpoint.Name) {
 	c.t.Helper()
 	c.requestFailpoints(name, http.MethodDelete, point, "")
+}
+
+// ExtendCutoverTimeouts keeps a slow machine from ending the attempts of a mover at the timeout of the drain or the decision,
+// for a test that depends on an attempt's result. The controllers still recover an attempt after domain.MaxWriteWait.
+func (c *Cluster) ExtendCutoverTimeouts(moverName string) {
+	c.t.Helper()
+	c.ArmFailpoint(moverName, "cutover/extend-timeouts", "enable")
 }
 
 // ListFailpoints returns the failpoints that a node has reached since it started, or that are armed.

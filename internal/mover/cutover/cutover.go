@@ -65,6 +65,9 @@ type Cutover struct {
 // Run returns nil if the target now owns the tenant. It does not stop when ctx is
 // cancelled, so that the tenant is never left waiting for recovery without need.
 func (cutover *Cutover) Run(ctx context.Context) error {
+	if failpoint.IsEnabled("cutover/extend-timeouts") {
+		cutover.Limits.extension = time.Minute
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cutover.Limits.getPauseTimeout(cutover.FreezeDelay+cutover.LockTimeout)+attemptMargin)
 	defer cancel()
 	timeline := &cutover.timeline
@@ -140,7 +143,7 @@ func (cutover *Cutover) prepareAttempt(ctx context.Context) error {
 }
 
 func (cutover *Cutover) decideAttempt(ctx context.Context, commit bool) (isCommitted bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, decisionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, decisionTimeout+cutover.Limits.extension)
 	defer cancel()
 	response, err := cutover.Authority.DecideCutover(ctx, &cellshiftv1.DecideCutoverRequest{
 		Lease: cutover.JobLease, Attempt: int64(cutover.attempt), Commit: commit, TenancyDigest: cutover.TenancyDigest,

@@ -34,6 +34,8 @@ type Limits struct {
 	MaxPause time.Duration
 	// MinDrainTimeout raises the drain's timeout, within MaxPause, for cells that cannot drain in the usual time.
 	MinDrainTimeout time.Duration
+	// extension is added to the timeouts of the drain and the decision. Only the failpoint cutover/extend-timeouts sets it.
+	extension time.Duration
 }
 
 // MeasureRoundTrip returns the round trip of the slowest of conns. That is the shortest time of a few empty queries, so that load on the cell does not raise it.
@@ -59,7 +61,7 @@ func (limits Limits) getFreezeBudget() time.Duration {
 
 // GetDrainTimeout returns the longest time for which an attempt keeps the tenant frozen for the drain.
 func (limits Limits) GetDrainTimeout() time.Duration {
-	return min(max(limits.getUsualDrainTimeout(), limits.MinDrainTimeout), limits.getFreezeBudget()*3/4)
+	return min(max(limits.getUsualDrainTimeout(), limits.MinDrainTimeout), limits.getFreezeBudget()*3/4) + limits.extension
 }
 
 func (limits Limits) getUsualDrainTimeout() time.Duration {

@@ -25,7 +25,9 @@ const (
 
 type entry struct {
 	status Status
-	run    func()
+	run    func(replaced <-chan struct{})
+	// replaced is closed by the next request that arms or disarms the failpoint.
+	replaced chan struct{}
 }
 
 var (
@@ -38,12 +40,12 @@ func Reach(name Name) {
 	mutex.Lock()
 	point := getEntryLocked(name)
 	point.status.Hits++
-	action, run := point.status.Action, point.run
+	action, run, replaced := point.status.Action, point.run, point.replaced
 	point.status.Action, point.run = "", nil
 	mutex.Unlock()
 	if run != nil {
 		slog.Warn("failpoint triggered", "name", name, "action", action)
-		run()
+		run(replaced)
 	}
 }
 
@@ -72,17 +74,18 @@ func RegisterHandlers(mux *http.ServeMux) {
 
 func getEntryLocked(name Name) *entry {
 	if entries[name] == nil {
-		entries[name] = &entry{status: Status{Name: name}}
+		entries[name] = &entry{status: Status{Name: name}, replaced: make(chan struct{})}
 	}
 	return entries[name]
 }
 
 // setAction sends the response before the action can stop or kill the process.
-func setAction(response http.ResponseWriter, name Name, action string, run func()) {
+func setAction(response http.ResponseWriter, name Name, action string, run func(<-chan struct{})) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	point := getEntryLocked(name)
-	point.status.Action, point.run = action, run
+	close(point.replaced)
+	point.status.Action, point.run, point.replaced = action, run, make(chan struct{})
 	response.Header().Set("Content-Length", "0")
 	_ = http.NewResponseController(response).Flush() // Fails only if the client has disconnected.
 }
@@ -114,22 +117,24 @@ func handleArm(response http.ResponseWriter, request *http.Request) {
 	setAction(response, Name(request.PathValue("name")), action, run)
 }
 
-func parseAction(action string) (func(), error) {
+func parseAction(action string) (func(replaced <-chan struct{}), error) {
 	switch verb, argument, _ := strings.Cut(action, "="); verb {
 	case actionEnable:
 		return nil, nil
 	case "kill":
-		return killProcess, nil
+		return func(<-chan struct{}) { killProcess() }, nil
 	case "stop":
-		return stopProcess, nil
+		return func(<-chan struct{}) { stopProcess() }, nil
+	case "block":
+		return func(replaced <-chan struct{}) { <-replaced }, nil
 	case "sleep":
 		duration, err := time.ParseDuration(argument)
 		if err != nil {
 			return nil, fmt.Errorf("parse the duration of %q: %w", action, err)
 		}
-		return func() { time.Sleep(duration) }, nil
+		return func(<-chan struct{}) { time.Sleep(duration) }, nil
 	default:
-		return nil, fmt.Errorf("action is %q, expected enable, kill, stop or sleep=DURATION", action)
+		return nil, fmt.Errorf("action is %q, expected enable, kill, stop, block or sleep=DURATION", action)
 	}
 }
 
