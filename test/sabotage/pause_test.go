@@ -13,7 +13,9 @@ func TestPausedMoveDoesNotShowItsLastRetry(t *testing.T) {
 	t.Parallel()
 	tenant := newFixture(t).createTenant(t)
 	waitForReason := func(expected string) string {
-		move := tenant.WaitForMove(tenant.key, func(move *cellshiftv1.Move) bool { return strings.Contains(move.GetProgress().GetWaitingFor(), expected) })
+		move := tenant.WaitForMove(tenant.key, func(move *cellshiftv1.Move) bool {
+			return strings.Contains(move.GetProgress().GetWaitingFor(), expected)
+		})
 		return move.GetProgress().GetWaitingFor()
 	}
 	tenant.startReadyMove()
