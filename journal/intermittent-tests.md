@@ -1,0 +1,40 @@
+# Intermittent tests
+
+**Problem.** About three of ten full runs of CI passed, and each of the others failed in another test. This covers the Go tests.
+
+## Causes
+
+| Kind | Tests | Change |
+|---|---|---|
+| A transaction must take under 1 s to be replayed | The router's tests of replays | The limit is a field of the router's configuration, which the fixture raises. `TestTransactionAboveMaxReplayDurationIsNotContinued` tests the default. |
+| A test must act within a failpoint's `sleep=` | Eight tests in `move`, `controller` and `fieldfailures` | The action `block` lasts until the test disarms it. |
+| The drain must take under 500 ms, or the job restarts and another check finds the defect | The ledger's tests, three in `move`, and `TestCutoverWaitsForEqualDefinitions` | The failpoint `cutover/extend-timeouts`. The controllers' recovery after 5 s remains. |
+| Late DDL restarts a job, which then waits for the test's open transaction | `TestUpgradeInMidCopy` | A grant no longer restarts a job, and `ready` follows a check of the catalogs. The test now also waits for the replaced functions of `idrange`. |
+| A defect of the product | `TestRoutersShareTheConnectionsOfACell`, and the ledger's paused moves | [Connections](bugs/cutover-burst-exhausts-connections.md) and [the status](bugs/paused-move-shows-last-retry.md) |
+| A process ended with an empty log, once | Any | Unexplained. Its log now gets the exit status. |
+
+The causes were found at b444a288, under pauses or by reading. None of those failures recurred in the runs below, even before these changes, so the runs do not measure their effect.
+
+**Rejected:** `block` for every `stop`. A suspended mover loses its lease after 2 s, but its periodic checks also stop, and the tests of the checks in the pause rely on that.
+A `sleep=` remains where it is the fault, or where a late test only checks less.
+
+**Samples.** The plan of the chunks was the only one with about one page per decision. The others take 128 to 400 pages, except for the tiles' 4,000 rows; `TestPlanTable` passed 12 of 12 runs.
+The estimate in `TestSizesAndAdvisories` has a margin of six standard deviations, by calculation. The order of maps was not searched.
+
+## Runs under pauses
+
+Threads were paused at random for 20 ms to 1.2 s, with about eight clusters on seven busy cores. The counts include subtests. None failed.
+
+| Code | Tests | PostgreSQL | Runs of each | Count |
+|---|---|---|---|---|
+| 5283d7e7 | `TestUpgradeInMidCopy`, `TestCopyAudit`, `TestUpgradeLeavesSuperuser`, `TestMoveThatFillsTheTargetFailsAndFreesItsSpace` | 18 | 4 | 68 |
+| 5283d7e7 | `TestRoutersShareTheConnectionsOfACell` | 18 | 4 | 4 |
+| 5283d7e7 | `test/fieldfailures`, ended after 20 minutes | 18 | At most 1 | 244 |
+| 5283d7e7 | `test/controller`, `test/sabotage` | 15, race detector | 1 | 168 |
+| 5283d7e7 | Five tests of the router with timeouts of 0.2 to 2 s | 15, race detector | About 5 | 26 |
+| Changed | Two tests of replays, and `TestLookupOfATableThatAnotherCellHasDescribedEndsTheSession` | 18 | 10 | 60 |
+| Changed | The tests with `block`, `TestRoutersShareTheConnectionsOfACell`, and two in `sabotage` | 18 | 10 | 150 |
+| Changed | `TestUpgradeInMidCopy` | 18 | 6 | 18 |
+| Changed | `TestLedgerStopsDroppedWork`, `TestLedgerStopsRestoredDisk`, and two tests of scarce connections | 18 | 3 | 60 |
+
+One run of a test shows little about a failure rate of a few percent. The other packages did not run under pauses.
