@@ -218,7 +218,8 @@ func (a *attacher) tryAttach(info *sqlscan.Statement) error {
 		backend.Discard()
 		return a.retryUnavailable(group, standby, route, os.ErrDeadlineExceeded)
 	case err == nil:
-		a.backend, a.group, a.route, a.standby = backend, group, route, standby
+		a.setBackend(backend, standby)
+		a.route = route
 		return nil
 	case errors.Is(err, pool.ErrHandOverRefused):
 		a.wait.recordRefusedBackend()

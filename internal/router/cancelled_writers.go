@@ -17,7 +17,7 @@ const minCancellableAge = 10 * time.Millisecond
 // precedesCommit reports whether a server that has not finished current cannot have committed any of the request.
 func (r responseReader) precedesCommit(current *expectation) bool {
 	switch {
-	case !r.requestAttempt.mayCommit:
+	case !r.pipeline.mayHaveCommitted:
 		return true
 	case r.requestAttempt.hasCompletedStatement || current.requestType == wire.Sync:
 		return false
@@ -33,7 +33,7 @@ func (r responseReader) precedesCommit(current *expectation) bool {
 // Only the termination of a backend ends a transaction that is idle.
 func (s *session) isCancelledWriter(lost *backendError) bool {
 	t := &s.transaction
-	return lost.precedesCommit && pg.HasCode(lost.cause, pgerrcode.AdminShutdown) && !s.requestAttempt.hasStandbyBarrier &&
+	return lost.precedesCommit && pg.HasCode(lost.cause, pgerrcode.AdminShutdown) && !s.standbyBarrier.isSent &&
 		(s.mayCancelWriter(cmp.Or(t.timing.start, time.Now())) && t.timing.hasAccessedData || t.isStarted() && s.router.routes.HasMove(s.group.Address.Name) ||
 			t.guard.admissionLock != lockAbsent && s.group.MayExpectSeal(t.tenant))
 }

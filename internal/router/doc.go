@@ -26,8 +26,8 @@
 // The fence's triggers check writes again. spec/guard.pml and spec/admission_lock.pml are the models.
 //
 // A request is repeated only if it certainly had no effect, and its client has seen none of its results
-// (replayState). After a part of it can have committed, no error has a retryable code, and the loss
-// of the backend ends the session with 08007. The one exception repeats a transaction that has only read,
+// (replayState). After anything since the client's last Sync can have committed, no error has a retryable code,
+// and a session ends only with 08007 (selectClientError). The one exception repeats a transaction that has only read,
 // and continues it if every result is equal (history).
 //
 // A waiting request holds no backend, so a cutover of one tenant cannot exhaust a pool. For that reason

@@ -50,6 +50,8 @@ type exchange struct {
 	transaction    transaction
 	requestAttempt requestAttempt
 	wait           waitState
+	// pipeline spans the requests since the client's last ReadyForQuery.
+	pipeline pipelineState
 	// history is nil unless the open transaction can be replayed.
 	history *history
 
@@ -69,6 +71,8 @@ type attachment struct {
 	minimumEpoch domain.Epoch
 	// standby is the backend's server, if that was chosen as a standby.
 	standby *pool.Server
+	// standbyBarrier is that of backend, or of the last one, in the current attempt.
+	standbyBarrier standbyBarrier
 	// isPinned means that backend holds session state, and stays attached. Only stateKeeper.setPinned assigns it.
 	isPinned bool
 	// pinningTenants are those whose transactions have created the state of a pinned session. It is nil for any other.
@@ -80,6 +84,11 @@ type attachment struct {
 
 	writer backendWriter
 	relay  copyRelay
+}
+
+// setBackend attaches backend. standby is nil unless its server was chosen as a standby.
+func (a *attachment) setBackend(backend *pool.Backend, standby *pool.Server) {
+	a.backend, a.group, a.standby, a.standbyBarrier = backend, backend.GetGroup(), standby, standbyBarrier{}
 }
 
 // requestAttempt is the state of one attempt to serve a request.
@@ -110,10 +119,6 @@ type requestAttempt struct {
 	isRepeatable bool
 	// isComplete means that the client expects ReadyForQuery.
 	isComplete bool
-	// hasStandbyBarrier means that the standby has caught up since the request arrived.
-	hasStandbyBarrier bool
-	// standbyOwnership is what the standby's results rest on.
-	standbyOwnership pool.Ownership
 	// noticeDeadline is when a notice in the output must be delivered, or zero.
 	noticeDeadline time.Time
 	// committingTenants has the session's tenant at each translated COMMIT that has not completed.
@@ -198,6 +203,7 @@ func (e *exchange) receiveResponses() error {
 	if !e.pending[len(e.pending)-1].endsWithReadyForQuery() {
 		backend.Output = wire.AppendMessage(backend.Output, wire.Flush)
 	}
+	e.pipeline.recordSend(&e.requestAttempt)
 	e.cancel.setTarget(backend)
 	err := e.writer.startWrite(backend)
 	if err == nil {

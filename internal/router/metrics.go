@@ -20,7 +20,7 @@ var (
 	replayedTransactions   = newCounter("replayed_transactions_total", "Open transactions that continued on the new owner after a cutover.")
 	writeDelaySeconds      = newCounter("write_delay_seconds_total", "Time by which the back-pressure of moves has delayed transactions.")
 	vanishedClients        = newCounter("vanished_clients_total", "Clients that disconnected while a request was running or waiting.")
-	unknownOutcomes        = newCounter("unknown_outcomes_total", "Backend connections lost while a commit was possible.")
+	unknownOutcomes        = newCounter("unknown_outcomes_total", "Sessions that ended while a commit was possible.")
 	authenticationFailures = newCounter("authentication_failures_total", "Logins with a wrong user or password.")
 	sessionPanics          = newCounter("session_panics_total", "Sessions ended by a defect in the router.")
 

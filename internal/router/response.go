@@ -352,11 +352,11 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 			"Check what has been applied before running it again.")
 		message = wire.AppendError(nil, failure)
 	case r.isPinned && !r.requestAttempt.hasCommitted() && r.checkPinnedRoute() != nil:
-		return newPinnedCutoverError()
+		return uncommittedError{newPinnedCutoverError()}
 	case isRefusal:
 		r.requestAttempt.hasTenantLeft = r.hasTenantLeft(refusal) || r.transaction.isOwnRefusal(refusal) && refusal.State == fence.StateStale
 		if r.isPinned && r.hasTenantLeft(refusal) {
-			return newPinnedCutoverError()
+			return uncommittedError{newPinnedCutoverError()}
 		}
 		if !r.requestAttempt.hasTenantLeft {
 			refusedRequests.Inc()
@@ -374,9 +374,8 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 	case current.script != nil && failure.Position > 0:
 		message = replacePosition(message, current.script.getOriginalPosition(int(failure.Position)))
 	}
-	if r.isRetryableAfterCommit(current, failure) {
-		failure = newPartialCommitError(failure)
-		message = wire.AppendError(nil, failure)
+	if reported := r.selectClientError(failure, failure == current.replacement); reported != failure {
+		failure, message = reported, wire.AppendError(nil, reported)
 	}
 	if current.source == originBegin {
 		r.transaction.blockState = blockUnbegun

@@ -47,12 +47,15 @@ func (r *retry) isScheduled() bool { return r.reason != "" }
 // runWithRetries calls attempt until it ends without scheduling a retry. Between
 // attempts the session holds no backend, and is in the state in which the request found it.
 func (s *session) runWithRetries(attempt func() error) error {
-	saved := s.transaction
+	saved, savedPipeline := s.transaction, s.pipeline
 	s.undoLog = s.undoLog[:0]
 	defer func() { s.wait.finishWait(s.requestAttempt.hasPassedGuard() && s.requestAttempt.failure == nil) }()
 	for {
 		s.requestAttempt = requestAttempt{isFirst: !saved.isStarted(), mayCommit: saved.isStarted() && !saved.isExplicit()}
-		if saved.isStarted() || s.isPinned {
+		s.pipeline, s.standbyBarrier = savedPipeline, standbyBarrier{}
+		if s.pipeline.hasCommitted {
+			s.requestAttempt.replayState, s.requestAttempt.hasCompletedStatement = replayCommitted, true
+		} else if saved.isStarted() || s.isPinned {
 			s.requestAttempt.forbidReplay()
 		}
 		if err := ignoreInterruption(attempt()); err != nil {
@@ -79,23 +82,20 @@ func (s *session) handleLostBackend(err error) error {
 	if !ok {
 		return err
 	}
-	wasStandby := s.requestAttempt.hasStandbyBarrier
+	wasStandby := s.standbyBarrier.isSent
 	endedBeforeGuard := lost.isReported && s.requestAttempt.isGuardPending()
 	switch {
 	case (!s.requestAttempt.isReplayable() || !endedBeforeGuard) && s.isCancelledWriter(lost):
 		refusedRequests.Inc()
-		return newCancelledWriterError()
-	case errors.Is(lost.cause, errPinningTenantMoved) && !s.requestAttempt.mayCommit:
+		return uncommittedError{newCancelledWriterError()}
+	case errors.Is(lost.cause, errPinningTenantMoved) && !s.pipeline.mayHaveCommitted:
 		return newPinnedCutoverError()
 	case s.requestAttempt.isReplayable() && wasStandby:
 		s.requestAttempt.retry = retry{reason: retryOnPrimary}
 	case s.requestAttempt.isReplayable() && (!s.transaction.isStarted() || endedBeforeGuard):
 		s.requestAttempt.retry = retry{reason: retryUnavailable, route: s.route, cell: s.group.Address.Name, cause: lost.cause}
 	default:
-		if s.requestAttempt.mayCommit {
-			unknownOutcomes.Inc()
-		}
-		return newLostBackendError(lost.cause, s.requestAttempt.mayCommit)
+		return newLostBackendError(lost.cause, s.pipeline.mayHaveCommitted)
 	}
 	return nil
 }

@@ -119,6 +119,7 @@ func (s *session) finishAttempt() error {
 		}
 		s.client.Output = wire.AppendMessage(s.client.Output, wire.ReadyForQuery, status)
 	}
+	s.pipeline.finishRequest(&s.requestAttempt)
 	s.cancel.isServing.Store(s.isReplaying())
 	// The responses are valid even if the session cannot continue.
 	if err := s.flushOutput(); err != nil {

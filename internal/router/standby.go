@@ -25,6 +25,14 @@ const unconfirmedResultsMessage = "the primary did not confirm the results of a 
 // primaryFlags mark statements that need the primary, or whose effects outlive the transaction.
 const primaryFlags = sqlscan.FlagNeedsPrimary | sqlscan.FlagMayPin | unreadableEffects | sqlscan.FlagChangesSettings | sqlscan.FlagReadsSequencePosition
 
+// standbyBarrier records the replay barrier of one attachment.
+type standbyBarrier struct {
+	// isSent means that the attached standby has been made to catch up since the request arrived.
+	isSent bool
+	// ownership is what the standby's results rest on.
+	ownership pool.Ownership
+}
+
 // selectStandby returns a standby for a read-only transaction or a single query, or nil for the primary.
 func (a *attacher) selectStandby(group *pool.Group, info *sqlscan.Statement) *pool.Server {
 	t := &a.transaction
@@ -38,14 +46,14 @@ func (a *attacher) selectStandby(group *pool.Group, info *sqlscan.Statement) *po
 	return nil
 }
 
-// waitForStandby runs the replay barrier once in each round that reads from a standby.
+// waitForStandby runs the replay barrier once for each standby that an attempt reads from.
 func (a *attacher) waitForStandby() error {
-	if a.standby == nil || a.requestAttempt.hasStandbyBarrier {
+	if a.standby == nil || a.standbyBarrier.isSent {
 		return nil
 	}
-	a.requestAttempt.hasStandbyBarrier = true
+	a.standbyBarrier.isSent = true
 	if tenant := a.transaction.tenant; tenant != nil {
-		a.requestAttempt.standbyOwnership = pool.Ownership{Tenant: tenant.Key, Epoch: max(a.route.Epoch, a.minimumEpoch)}
+		a.standbyBarrier.ownership = pool.Ownership{Tenant: tenant.Key, Epoch: max(a.route.Epoch, a.minimumEpoch)}
 	}
 	// Only a current summary shows whether a statement reads a sequence or takes a lock. A transaction that cannot move to the primary waits for one.
 	codeVersion, err := a.standby.WaitForReplay()
@@ -65,14 +73,14 @@ func (a *attacher) waitForStandby() error {
 // confirmStandbyResults delays results until a later read on the primary cannot return older data. It also repeats the guard,
 // because no mover waits for a standby's readers before it changes or purges an old copy.
 func (e *exchange) confirmStandbyResults() error {
-	if e.standby == nil || !e.requestAttempt.hasStandbyBarrier || !e.requestAttempt.hasPassedGuard() || e.standby.WaitForVisibility(e.requestAttempt.standbyOwnership) == nil {
+	if e.standby == nil || !e.standbyBarrier.isSent || !e.requestAttempt.hasPassedGuard() || e.standby.WaitForVisibility(e.standbyBarrier.ownership) == nil {
 		return nil
 	}
 	if e.requestAttempt.isReplayable() {
 		e.requestAttempt.retry = retry{reason: retryOnPrimary}
 		return nil
 	}
-	return addHint(newFatalError(pgerrcode.SerializationFailure, unconfirmedResultsMessage), "Reconnect and retry the transaction.")
+	return uncommittedError{addHint(newFatalError(pgerrcode.SerializationFailure, unconfirmedResultsMessage), "Reconnect and retry the transaction.")}
 }
 
 // replaceStandbyResults fails a finished request whose results the primary has not confirmed, and drops those that are still buffered.

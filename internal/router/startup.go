@@ -131,9 +131,16 @@ func (s *session) endSession(cause error) {
 		cause = newFatalError(pgerrcode.ProtocolViolation, "%v", cause)
 	}
 	if failure, ok := errors.AsType[*pgconn.PgError](cause); ok {
+		reported := makeFatal(failure)
+		if !errors.As(cause, new(uncommittedError)) {
+			reported = s.selectClientError(reported, true)
+		}
+		if reported.Code == pgerrcode.TransactionResolutionUnknown {
+			unknownOutcomes.Inc()
+		}
 		slog.Debug("session ended", "client", s.client.RemoteAddr(), "error", cause)
 		// Buffered responses could claim the success of a statement that is now rolled back.
-		s.client.Output = wire.AppendError(nil, makeFatal(failure))
+		s.client.Output = wire.AppendError(nil, reported)
 		_ = s.client.SetWriteDeadline(time.Now().Add(time.Second))
 		_ = s.client.Flush()
 	}

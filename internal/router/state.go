@@ -203,7 +203,8 @@ func (k *stateKeeper) setPinned(isPinned bool) {
 func (k *stateKeeper) settleLease(next *pool.Pool) error {
 	own := k.poolClient.Settle(next)
 	if own != nil {
-		k.backend, k.group, k.isSynchronized = own, own.GetGroup(), true
+		k.setBackend(own, nil)
+		k.isSynchronized = true
 	}
 	// The pool's interruption has been served, and must not end a later read.
 	k.client.clearInterruption()
