@@ -69,8 +69,7 @@ func (s *session) startSession(parameters map[string]string) error {
 		return err
 	}
 	s.attacher.cell, s.settings.startup = cmp.Or(options.cell, s.router.config.DefaultCell), pool.NewSettings(options.settings)
-	s.router.pools.SettingNames.AddSettings(s.settings.startup)
-	s.settings.setCurrent(s.settings.startup)
+	s.state.adoptSettings(s.settings.startup)
 	s.tenants.allowsSessionTenant, s.processIDs.isPinnedLogin = options.allowsSessionTenant, options.isPinnedLogin
 	if options.tenantKey != "" {
 		var failure *pgconn.PgError
@@ -93,7 +92,7 @@ func (s *session) startSession(parameters map[string]string) error {
 
 // reportLoginParameters validates the startup settings on a backend, unless an earlier client had the same. A pinned login keeps that backend.
 func (s *session) reportLoginParameters() error {
-	group, _, err := s.attacher.selectGroup()
+	group, route, err := s.attacher.selectGroup()
 	if err != nil {
 		return err
 	}
@@ -101,6 +100,12 @@ func (s *session) reportLoginParameters() error {
 		return s.attacher.failLogin(group, refusal)
 	}
 	group.Catalog.Refresh()
+	login, err := group.GetLoginState()
+	if err != nil {
+		return s.attacher.retryUnavailable(group, nil, route, err)
+	}
+	s.state.adoptSettings(login.ApplyTo(s.settings.startup))
+	s.processIDs.isPinnedLogin = s.processIDs.isPinnedLogin || login.HasPinningState
 	if parameters, ok := group.FindLoginParameters(s.settings.current); ok && !s.processIDs.isPinnedLogin {
 		s.settings.reportParameters(&s.client, parameters)
 		return nil

@@ -61,6 +61,8 @@ type Backend struct {
 	hasPassedFullCheck bool
 	admissionLock      admissionLock
 	handOver           handOver
+	// isHandedOver is false until the backend's first hand-over has succeeded.
+	isHandedOver bool
 	// serverStartTime is in seconds since the epoch.
 	serverStartTime string
 	// quota is that of the tenant whose client holds the backend, or nil.

@@ -190,6 +190,7 @@ func (c *StateCatalog) readCatalog(isInvalidated bool) error {
 	if err != nil {
 		return err
 	}
+	c.group.loginTriggers.exist.Store(new(state.HasLoginTrigger))
 	if c.recordDefaults(state.DefaultsHash) {
 		c.group.replaceBackends()
 	}

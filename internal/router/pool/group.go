@@ -36,6 +36,7 @@ type Group struct {
 	queryMutex sync.Mutex
 
 	globalTablesWait globalTablesWait
+	loginTriggers    loginTriggers
 }
 
 // Server is one host of a cell.
@@ -127,11 +128,12 @@ func (g *Group) QueryPrimary(sql string) ([][]string, error) {
 	return primary.runQuery(sql)
 }
 
-// replaceBackends gives later requests and logins the current defaults of ALTER ROLE and ALTER DATABASE.
+// replaceBackends gives later requests and logins the current defaults of ALTER ROLE and ALTER DATABASE, and the current login triggers.
 func (g *Group) replaceBackends() {
 	for _, server := range g.servers {
 		server.replaceBackends()
 	}
+	g.loginTriggers.version.Add(1)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	clear(g.loginParameters)

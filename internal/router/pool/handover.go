@@ -19,6 +19,8 @@ import (
 const (
 	// checkPosition is the number of statements of a hand-over up to and including its check.
 	checkPosition = 2
+	// resetRolesSQL resets the two settings that RESET ALL leaves.
+	resetRolesSQL = "pg_catalog.set_config('session_authorization', NULL, false), pg_catalog.set_config('role', NULL, false)"
 )
 
 // ErrHandOverRefused reports that a backend could not pass to its new client, which should ask for another.
@@ -29,6 +31,7 @@ var (
 
 	beginStatement        = NewInternalStatement("BEGIN ISOLATION LEVEL READ COMMITTED")
 	resetStatement        = NewInternalStatement("RESET ALL")
+	resetRolesStatement   = newCallStatement(resetRolesSQL)
 	closeCursorsStatement = NewInternalStatement("CLOSE ALL")
 	discardPlansStatement = NewInternalStatement("DISCARD PLANS")
 	commitStatement       = NewInternalStatement("COMMIT")
@@ -44,7 +47,7 @@ func newCheckStatement(risks cellcode.Risks, fingerprintSQL string) *Statement {
 	}
 	// Plain SQL has no RAISE. The cast fails with a message that explains the entry in the server's log.
 	return newCallStatement("(CASE WHEN "+condition+" THEN 'Cellshift: this session stays with its client' END)::pg_catalog.int4", "pg_catalog.setseed($2)",
-		"pg_catalog.pg_advisory_unlock_all()", "pg_catalog.set_config('session_authorization', NULL, false)", "pg_catalog.set_config('role', NULL, false)")
+		"pg_catalog.pg_advisory_unlock_all()", resetRolesSQL)
 }
 
 // newCallStatement evaluates expressions in their order, and returns no row.
@@ -112,13 +115,19 @@ func (b *Backend) AppendHandOver(settings *Settings) error {
 	// The new client records its statements before the result of the check arrives.
 	b.handOver, b.locks = handOver{parsed: b.handOver.parsed[:0], previousLocks: b.locks}, sessionLocks{}
 	b.appendStep(beginStatement, noArguments)
-	b.appendStep(checks.statements[checkedRisks], wire.AppendBinaryArguments(nil, values...))
+	// A new backend has no state but that of the login triggers, which its first client must get.
+	keepsLoginState := !b.isHandedOver && b.GetGroup().loginTriggers.mayExist()
+	if keepsLoginState {
+		b.appendStep(resetRolesStatement, noArguments)
+	} else {
+		b.appendStep(checks.statements[checkedRisks], wire.AppendBinaryArguments(nil, values...))
+	}
 	if risks != 0 {
 		// The previous client's next request waits for this result, and must not wait for the new client's statement.
 		b.Output = wire.AppendMessage(b.Output, wire.Flush)
 	}
 	b.appendStep(resetStatement, noArguments)
-	if checkedRisks&cellcode.RiskStatementOrCursor == 0 {
+	if checkedRisks&cellcode.RiskStatementOrCursor == 0 && !keepsLoginState {
 		// The search for a cursor costs four times as much. A client whose cursor is closed gets an error from its next FETCH.
 		b.appendStep(closeCursorsStatement, noArguments)
 	}
@@ -185,6 +194,7 @@ func (b *Backend) ReadHandOver() error {
 	if progress.nextFingerprint.checks != nil {
 		b.fingerprint = progress.nextFingerprint
 	}
+	b.isHandedOver = true
 	b.defined.recordClient(b.lease.client, progress.settings)
 	b.sequences.isInherited, b.dates = b.sequences.mayKeep, dateState{}
 	b.settings, b.Notifications, b.needsHandOver, b.tenantAssignment = progress.settings, nil, false, tenantAssignment{}

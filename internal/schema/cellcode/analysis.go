@@ -28,6 +28,9 @@ const (
 	LockVersionSQL   = "(SELECT COALESCE(pg_catalog.sum(lock_increment)::pg_catalog.int8, 0) FROM cellshift.catalog_change)"
 )
 
+// LoginTriggersSQL follows FROM, and selects the application's enabled login triggers with their functions. It needs pg_catalog as the search_path.
+const LoginTriggersSQL = `pg_event_trigger JOIN pg_proc ON pg_proc.oid = evtfoid WHERE evtevent = 'login' AND evtenabled <> 'D' AND evtname <> 'cellshift_login'`
+
 const (
 	// sessionSQL gives the coordinator's session and a router's the same results.
 	sessionSQL = "SET LOCAL search_path = pg_catalog; SET LOCAL jit = off; SET LOCAL client_encoding = 'SQL_ASCII'; "
@@ -38,8 +41,10 @@ const (
 			CASE WHEN code_version IS NULL THEN -1 ELSE ` + CodeVersionSQL + ` END, coalesce(lock_version, -1),
 			 (extract(epoch FROM clock_timestamp()) * 1000000)::int8
 		FROM (SELECT) AS singleton LEFT JOIN cellshift.catalog_version ON true`
-	// defaultsSQL covers the defaults of a new session, which fire no event trigger, and a new installation of the fence, whose types have new OIDs.
-	defaultsSQL = `SELECT hashtext(concat(to_regnamespace('cellshift')::oid, ' ', string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole)))
+	// defaultsSQL covers the defaults and login triggers of a new session, which fire no event trigger, and a new installation of the fence, whose types have new OIDs.
+	defaultsSQL = `WITH login_triggers (description) AS (SELECT concat(pg_event_trigger.oid, evtenabled, prosrc) FROM ` + LoginTriggersSQL + `)
+		SELECT hashtext(concat(to_regnamespace('cellshift')::oid, ' ', string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole),
+			(SELECT string_agg(description, '' ORDER BY description) FROM login_triggers))), EXISTS (TABLE login_triggers)
 		FROM pg_db_role_setting WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND `
 	storedSQL = `SELECT catalog_state, code_version, lock_version, analysis_time, content_hash, CASE WHEN content_hash <> %d THEN encode(content, 'hex') END
 		FROM cellshift.code_summary WHERE encoding_version = %d`
@@ -109,6 +114,8 @@ type State struct {
 	Stamp
 	// DefaultsHash changes when open backends become obsolete.
 	DefaultsHash int32
+	// HasLoginTrigger means that LoginTriggersSQL has a row.
+	HasLoginTrigger bool
 	// Stored is the coordinator's last analysis, or nil.
 	Stored *Analysis
 }
@@ -119,7 +126,7 @@ func ReadState(query Query, roles Roles, known Content) (State, error) {
 	if err != nil {
 		return State{}, fmt.Errorf("read the catalog version: %w", err)
 	}
-	state := State{Stamp: parseStamp(rows[0]), DefaultsHash: int32(parseInteger(rows[1][0]))}
+	state := State{Stamp: parseStamp(rows[0]), DefaultsHash: int32(parseInteger(rows[1][0])), HasLoginTrigger: rows[1][1] == "t"}
 	if len(rows) < 3 {
 		return state, nil
 	}
