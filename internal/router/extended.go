@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/wire"
 	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
@@ -196,7 +197,12 @@ func (tr *translator) translateDescribe(message wire.Message) error {
 		return err
 	}
 	tr.backend.Output = wire.AppendTargeted(tr.backend.Output, wire.Describe, wire.TargetStatement, described.Name)
-	tr.expectResponse(wire.Describe, originClient).statement = described
+	description := tr.expectResponse(wire.Describe, originClient)
+	description.statement = described
+	if described.Name == "" && described.Signature == 0 {
+		// The client's Bind can reach another backend.
+		description.prepared = &pool.Prepared{}
+	}
 	return nil
 }
 

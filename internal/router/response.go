@@ -210,7 +210,8 @@ func (r responseReader) handleResult(current *expectation, message wire.Message)
 		}
 		if current.prepared != nil {
 			current.statement.recordDescription(current.prepared, message, &r.types)
-		} else if source == originClient {
+		}
+		if source == originClient {
 			r.types.translateDescription(message)
 		}
 		isLast = current.requestType == wire.Describe && message.GetType() != wire.ParameterDescription

@@ -293,6 +293,10 @@ func (k *stateKeeper) abandonBackend() {
 	}
 	// A rollback releases no session lock, which a replay would take a second time. After a failed bound guard, nothing has run.
 	mayHaveRun := k.transaction.isStarted() && k.requestAttempt.retry.reason != retryWithFullCheck
+	if mayHaveRun && (!k.requestAttempt.isFirst || !k.requestAttempt.isGuardPending()) {
+		// Neither does it restore currval and lastval.
+		k.backend.RecordAbandonedStatement()
+	}
 	mayHaveLocked := k.transaction.effects.Has(sqlscan.FlagMayPin|sqlscan.FlagTakesSessionLock) || k.transaction.hasPossibleLock
 	// The check would also find the lock of an earlier transaction. The lease keeps that one, and settleLease pins the session for it.
 	if mayHaveRun && (mayHaveLocked || !k.backend.HasPossibleLock() && k.group.Catalog.GetRisks()&cellcode.RiskPinningState != 0) {

@@ -139,6 +139,7 @@ func (c *statement) hasUserTypes() bool {
 }
 
 // sendParse prepares a client's statement on the backend. source says whether the client sees ParseComplete.
+// The result is nil for an unnamed statement that the client has not described.
 func (tr *translator) sendParse(target *statement, source origin) *pool.Prepared {
 	sql, parameterTypes := target.SQL, target.ParameterTypes
 	if target.hasTypeNumbers() {
@@ -147,12 +148,17 @@ func (tr *translator) sendParse(target *statement, source origin) *pool.Prepared
 	if target.hasUserTypes() {
 		parameterTypes = tr.types.translateParameters(parameterTypes)
 	}
-	if target.Name == "" {
+	var prepared *pool.Prepared
+	if target.Name != "" {
+		prepared = tr.sendPrepare(&target.Statement, sql, parameterTypes, source)
+	} else {
 		tr.backend.Output, tr.backend.Unnamed = wire.AppendParse(tr.backend.Output, "", sql, parameterTypes), &target.Statement
 		tr.expectResponse(wire.Parse, source).parsed = &target.Statement
-		return nil
+		if target.Signature == 0 {
+			return nil
+		}
+		prepared = &pool.Prepared{}
 	}
-	prepared := tr.sendPrepare(&target.Statement, sql, parameterTypes, source)
 	tr.backend.Output = wire.AppendTargeted(tr.backend.Output, wire.Describe, wire.TargetStatement, target.Name)
 	description := tr.expectResponse(wire.Describe, originRouter)
 	description.statement, description.prepared, description.parsed = target, prepared, &target.Statement
@@ -162,10 +168,10 @@ func (tr *translator) sendParse(target *statement, source origin) *pool.Prepared
 // ensurePrepared makes the backend hold the statement, with the description that the client was given.
 func (tr *translator) ensurePrepared(target *statement) error {
 	if target.Name == "" {
-		if tr.backend.Unnamed != &target.Statement {
-			tr.sendParse(target, originRouter)
+		if tr.backend.Unnamed == &target.Statement {
+			return nil
 		}
-		return nil
+		return tr.repeatParse(target)
 	}
 	if tr.attacher.warmUp != target.warmedFor {
 		tr.attacher.addToWarmUp(target)
@@ -184,12 +190,20 @@ func (tr *translator) ensurePrepared(target *statement) error {
 		target.settings = nil
 		target.AssignName(tr.getPrivateScope())
 	}
-	prepared = tr.sendParse(target, originRouter)
+	return tr.repeatParse(target)
+}
+
+// repeatParse prepares target on a backend that lacks it, and fails if its types differ there from those that were described first.
+func (tr *translator) repeatParse(target *statement) error {
+	prepared := tr.sendParse(target, originRouter)
+	if prepared == nil {
+		return nil
+	}
 	if err := tr.receiveResponses(); err != nil {
 		return err
 	}
 	if prepared.Signature != target.Signature {
-		prepared.Source = nil
+		prepared.Source, tr.backend.Unnamed = nil, nil
 		// Drivers recognize this error, which the server reports in the same case, and prepare the statement again.
 		failure := newError(pgerrcode.FeatureNotSupported, "cached plan must not change result type")
 		failure.Routine = "RevalidateCachedQuery"
@@ -198,7 +212,7 @@ func (tr *translator) ensurePrepared(target *statement) error {
 	return nil
 }
 
-// recordDescription handles a response to the Describe that follows each named Parse.
+// recordDescription handles a response to the Describe that follows a Parse in sendParse, or to the client's first Describe of an unnamed statement.
 func (c *statement) recordDescription(prepared *pool.Prepared, description wire.Message, types *typeTranslator) {
 	prepared.Signature = prepared.Signature.Extend(description, types.translateForClient)
 	switch {

@@ -17,7 +17,7 @@ var (
 type sequenceState struct {
 	// mayKeep means that the holder's hand-over may omit the reset.
 	mayKeep bool
-	// isInherited means that a hand-over has omitted it, and none has run since.
+	// isInherited means that a hand-over has omitted it, or an attempt has been abandoned, and none has run since.
 	isInherited bool
 	// mayHaveDrawn means that some client's statement has accessed data.
 	mayHaveDrawn bool
@@ -48,13 +48,16 @@ func (s *sessionState) PrepareSequenceState(isReader bool) error {
 	return nil
 }
 
-// HasInheritedSequenceState reports whether currval or lastval can return the value of an earlier client.
+// HasInheritedSequenceState reports whether currval or lastval can return the value of an earlier client, or of an abandoned attempt.
 func (s *sessionState) HasInheritedSequenceState() bool {
 	if s.needsHandOver {
 		return s.sequences.mayKeep
 	}
 	return s.sequences.isInherited
 }
+
+// RecordAbandonedStatement follows the rollback of a statement that can have called nextval, and of which the client will not learn.
+func (s *sessionState) RecordAbandonedStatement() { s.sequences.isInherited = true }
 
 // RecordDataAccess precedes a client's statement that can call nextval.
 func (s *sessionState) RecordDataAccess() { s.sequences.mayHaveDrawn = true }
