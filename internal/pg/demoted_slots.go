@@ -15,7 +15,7 @@ func DropStandbySlots(ctx context.Context, dsn domain.DSN) error {
 	_, err := findHostConfig(dsn, func(_ string, host *pgx.ConnConfig) bool {
 		return checkHost(ctx, host, func(ctx context.Context, conn *pgx.Conn) bool {
 			failures = append(failures, DropSlots(ctx, conn, `SELECT @drop_slot@(slot_name) FROM pg_replication_slots
-				WHERE pg_is_in_recovery() AND NOT active AND database = current_database() AND slot_name = 'cellshift_' || datoid`))
+				WHERE pg_is_in_recovery() AND NOT active AND database = current_database() AND slot_name = 'cellshift_' || datoid::text`))
 			return false
 		})
 	})

@@ -30,7 +30,7 @@ func (identity Identity) GetSystemIdentifier() string {
 }
 
 // IdentitySQL is the expression that yields the server's Identity.
-const IdentitySQL = `((pg_control_system()).system_identifier || '/' || left(pg_walfile_name(pg_current_wal_lsn()), 8))`
+const IdentitySQL = `((pg_control_system()).system_identifier::text || '/' || left(pg_walfile_name(pg_current_wal_lsn()), 8))`
 
 // GetIdentity returns the identity of the server behind querier.
 func GetIdentity(ctx context.Context, querier Querier) (Identity, error) {

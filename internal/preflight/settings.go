@@ -29,7 +29,7 @@ const (
 const readSettingsSQL = `
 SELECT current_setting('server_version_num')::int / 10000, current_setting('wal_level'),
        current_setting('max_wal_senders')::int, current_setting('max_replication_slots')::int,
-       (SELECT count(*) FROM pg_replication_slots WHERE NOT (slot_name = 'cellshift_' || d.oid)),
+       (SELECT count(*) FROM pg_replication_slots WHERE NOT (slot_name = 'cellshift_' || d.oid::text)),
        COALESCE((SELECT setting ~ '\mpgoutput\M' FROM pg_settings WHERE name = 'output_plugin_libraries'), true),
        pg_size_bytes(current_setting('max_slot_wal_keep_size')), pg_size_bytes(current_setting('wal_buffers')),
        current_setting('max_connections')::int, pg_encoding_to_char(d.encoding),

@@ -39,7 +39,7 @@ LANGUAGE sql IMMUTABLE RETURN CASE WHEN $1 THEN cellshift_admin.execute_owner_st
 CREATE OR REPLACE FUNCTION cellshift_admin.execute_as(role_oid regrole, statement text, uses_temporary_table boolean DEFAULT false) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-    table_name text := CASE WHEN uses_temporary_table THEN 'pg_temp.cellshift_call_' || role_oid::oid
+    table_name text := CASE WHEN uses_temporary_table THEN 'pg_temp.cellshift_call_' || role_oid::oid::text
         ELSE 'cellshift_admin.call_' || replace(gen_random_uuid()::text, '-', '') END;
 BEGIN
     PERFORM set_config('cellshift.pending_statement', statement, true);
@@ -95,7 +95,7 @@ BEGIN
         FROM pg_class, unnest(CASE relkind WHEN 'S' THEN '{SELECT, UPDATE}' WHEN 'm' THEN '{SELECT}' ELSE '{SELECT, INSERT, UPDATE, DELETE, TRIGGER}' END::text[]) AS privilege
         WHERE oid = ANY (relations) AND NOT has_table_privilege(cell_role, oid, privilege) GROUP BY oid
         UNION ALL -- Only execute_as_owner needs this.
-        SELECT DISTINCT 'GRANT EXECUTE ON FUNCTION cellshift_admin.evaluate_owner_row, cellshift_admin.execute_owner_statement TO ' || relowner::regrole FROM pg_class
+        SELECT DISTINCT 'GRANT EXECUTE ON FUNCTION cellshift_admin.evaluate_owner_row, cellshift_admin.execute_owner_statement TO ' || relowner::regrole::text FROM pg_class
         WHERE oid = ANY (relations) AND NOT pg_has_role(cell_role, relowner, 'USAGE') AND NOT has_function_privilege(relowner, 'cellshift_admin.evaluate_owner_row'::regproc, 'EXECUTE')
     LOOP
         EXECUTE statement;
@@ -248,7 +248,7 @@ DECLARE
     kilobyte_counts text;
     failure_detail text;
 BEGIN
-    SELECT string_agg(CASE WHEN spcname = 'pg_default' THEN 'base' ELSE 'pg_tblspc/' || oid || '/.' END, ' '), string_agg((byte_count / 1024)::text, ' ')
+    SELECT string_agg(CASE WHEN spcname = 'pg_default' THEN 'base' ELSE 'pg_tblspc/' || oid::text || '/.' END, ' '), string_agg((byte_count / 1024)::text, ' ')
     INTO directories, kilobyte_counts FROM unnest(tablespaces, byte_counts) AS needed(oid, byte_count) JOIN pg_tablespace USING (oid) WHERE byte_count >= 0;
     EXECUTE format('COPY (SELECT WHERE false) TO PROGRAM %L', format($sh$df -Pk pg_wal/. %s | awk -v counts='0 %s' '
         BEGIN { split(counts, needed) }
@@ -266,7 +266,7 @@ END $$;
 -- ALTER DEFAULT PRIVILEGES can have granted the functions to other roles.
 DO $$
 DECLARE
-    grantees text := (SELECT concat('PUBLIC', string_agg(DISTINCT ', ' || grantee::regrole, '')) FROM (
+    grantees text := (SELECT concat('PUBLIC', string_agg(DISTINCT ', ' || grantee::regrole::text, '')) FROM (
         SELECT proacl, proowner FROM pg_proc WHERE pronamespace = 'cellshift_admin'::regnamespace
         UNION ALL SELECT nspacl, nspowner FROM pg_namespace WHERE nspname = 'cellshift_admin') AS object(acl, owner), aclexplode(acl) WHERE grantee NOT IN (0, owner));
 BEGIN

@@ -29,12 +29,12 @@ const createAdminSchemaSQL = `
 // indexes and sequences, so that the views and functions can use it under either owner.
 const listTransfersSQL = `
 	SELECT needs_lock, format('ALTER %s OWNER TO %I', object, $1::text) FROM (
-		SELECT 1 + (relkind = 'v')::int, true, 'TABLE ' || oid::regclass, relowner FROM pg_class WHERE relnamespace = to_regnamespace('cellshift')
+		SELECT 1 + (relkind = 'v')::int, true, 'TABLE ' || oid::regclass::text, relowner FROM pg_class WHERE relnamespace = to_regnamespace('cellshift')
 			AND (relkind IN ('r', 'p', 'v') OR relkind = 'S' AND NOT EXISTS (
 				SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = pg_class.oid AND deptype IN ('a', 'i')))
-		UNION ALL SELECT 3, false, 'TYPE ' || oid::regtype, typowner FROM pg_type WHERE typnamespace = to_regnamespace('cellshift')
+		UNION ALL SELECT 3, false, 'TYPE ' || oid::regtype::text, typowner FROM pg_type WHERE typnamespace = to_regnamespace('cellshift')
 			AND (typtype IN ('d', 'e') OR (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c')
-		UNION ALL SELECT 3, false, 'ROUTINE ' || oid::regprocedure, proowner FROM pg_proc WHERE pronamespace = to_regnamespace('cellshift')
+		UNION ALL SELECT 3, false, 'ROUTINE ' || oid::regprocedure::text, proowner FROM pg_proc WHERE pronamespace = to_regnamespace('cellshift')
 		UNION ALL SELECT 3, false, 'PUBLICATION ' || quote_ident(pubname), pubowner FROM pg_publication WHERE pubname = $2
 		UNION ALL SELECT 3, false, 'SCHEMA cellshift', nspowner FROM pg_namespace WHERE nspname = 'cellshift'
 	) AS owned(step, needs_lock, object, owner) WHERE pg_get_userbyid(owner) <> $1 ORDER BY step`

@@ -22,7 +22,7 @@ const (
 )
 
 // slotNameSQL is GetSlotName for the current database.
-const slotNameSQL = `(SELECT '` + slotPrefix + `' || oid FROM pg_database WHERE datname = current_database())::name`
+const slotNameSQL = `(SELECT '` + slotPrefix + `' || oid::text FROM pg_database WHERE datname = current_database())::name`
 
 const isSlotUsableSQL = `EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ` + slotNameSQL + `
 	AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL)`

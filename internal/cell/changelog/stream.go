@@ -52,7 +52,7 @@ type batchingConn struct {
 func (conn batchingConn) Read(buffer []byte) (int, error) { return conn.input.Read(buffer) }
 
 // limitDecodingMemorySQL bounds the part of a large transaction that the server sends at once, and behind which a marker can wait.
-const limitDecodingMemorySQL = `SELECT set_config('logical_decoding_work_mem', least(pg_size_bytes(current_setting('logical_decoding_work_mem')), 8 << 20) || 'B', false)`
+const limitDecodingMemorySQL = `SELECT set_config('logical_decoding_work_mem', least(pg_size_bytes(current_setting('logical_decoding_work_mem')), 8 << 20)::text || 'B', false)`
 
 func startStream(ctx context.Context, dsn domain.DSN, access pg.SlotAccess, slotName string, isUrgent func() bool) (*stream, error) {
 	config, err := pg.ParseConfig(dsn)

@@ -17,7 +17,7 @@ const PublicCatalogObjectsSQL = `
 	FROM pg_class JOIN pg_init_privs ON (classoid, objoid, objsubid) = ('pg_class'::regclass, pg_class.oid, 0)
 	WHERE relnamespace = 'pg_catalog'::regnamespace AND initprivs @> makeaclitem(0, relowner, 'SELECT', false)
 	UNION ALL
-	SELECT proname::text, 'EXECUTE ON FUNCTION ' || pg_proc.oid::regprocedure, has_function_privilege(checked_role, pg_proc.oid, 'EXECUTE')
+	SELECT proname::text, 'EXECUTE ON FUNCTION ' || pg_proc.oid::regprocedure::text, has_function_privilege(checked_role, pg_proc.oid, 'EXECUTE')
 	FROM pg_proc LEFT JOIN pg_init_privs ON (classoid, objoid) = ('pg_proc'::regclass, pg_proc.oid)
 	WHERE pronamespace = 'pg_catalog'::regnamespace AND pg_proc.oid < 16384 AND proacl IS NOT NULL AND coalesce(initprivs @> makeaclitem(0, proowner, 'EXECUTE', false), true)`
 

@@ -52,7 +52,7 @@ func dropReplicationObjects(ctx context.Context, conn *pgx.Conn) error {
 	const dropSQL = `DO $$ DECLARE name text; BEGIN
 		PERFORM @drop_slot@(slot_name) FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, 'cellshift_');
 		FOR name IN SELECT roname FROM pg_replication_origin, pg_database
-			WHERE datname = current_database() AND starts_with(roname, 'cellshift_' || pg_database.oid || '_')
+			WHERE datname = current_database() AND starts_with(roname, 'cellshift_' || pg_database.oid::text || '_')
 		LOOP PERFORM pg_replication_origin_drop(name); END LOOP; END $$`
 	const terminateSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 		WHERE datname = current_database() AND pid <> pg_backend_pid() AND (application_name = 'cellshift' AND usename = SESSION_USER

@@ -3,17 +3,17 @@
     SELECT * FROM login WHERE is_guarded OR restricted_oid IN (SELECT refobjid FROM pg_shdepend WHERE dbid = (TABLE cell_database))),
 -- Row security would apply other policies to the restricted role, and return other rows without an error.
 granted_object(object, column_list, is_allowed, acl, privileges) AS MATERIALIZED (
-    SELECT CASE relkind WHEN 'S' THEN 'SEQUENCE ' ELSE 'TABLE ' END || oid::regclass, column_list,
+    SELECT CASE relkind WHEN 'S' THEN 'SEQUENCE ' ELSE 'TABLE ' END || oid::regclass::text, column_list,
         NOT relrowsecurity AND oid NOT IN (TABLE tenant_relation), acl,
         CASE relkind WHEN 'S' THEN '{SELECT, UPDATE, USAGE}' ELSE '{SELECT, INSERT, UPDATE, DELETE, TRUNCATE}' END::text[]
     FROM relation, LATERAL (
         SELECT '', coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner))
         UNION ALL SELECT format(' (%I)', attname), attacl FROM pg_attribute WHERE attrelid = relation.oid AND attacl IS NOT NULL AND NOT attisdropped) AS part(column_list, acl)
     UNION ALL
-    SELECT 'SCHEMA ' || oid::regnamespace, '', true, coalesce(nspacl, acldefault('n', nspowner)), '{USAGE}' FROM pg_namespace
+    SELECT 'SCHEMA ' || oid::regnamespace::text, '', true, coalesce(nspacl, acldefault('n', nspowner)), '{USAGE}' FROM pg_namespace
     WHERE NOT starts_with(nspname, 'pg_') AND nspname NOT IN ('cellshift', 'cellshift_admin', 'information_schema')
     UNION ALL
-    SELECT 'ROUTINE ' || oid::regprocedure, '', true, proacl, '{EXECUTE}' FROM pg_proc
+    SELECT 'ROUTINE ' || oid::regprocedure::text, '', true, proacl, '{EXECUTE}' FROM pg_proc
     WHERE oid >= 16384 AND proacl IS NOT NULL AND pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname IN ('cellshift', 'cellshift_admin'))),
 entry AS MATERIALIZED (
     SELECT object, privilege_type || column_list AS privilege, is_allowed, grantee FROM granted_object, aclexplode(acl) WHERE privilege_type = ANY (privileges)

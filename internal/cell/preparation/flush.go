@@ -23,13 +23,13 @@ const createFlushSQL = `CREATE OR REPLACE FUNCTION ` + flushFunctionName + `() R
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     EXECUTE format('COPY (SELECT WHERE false) TO PROGRAM %L', concat('exec sync -f base', (
-        SELECT string_agg(' pg_tblspc/' || oid, '') FROM pg_tablespace WHERE oid >= 16384
+        SELECT string_agg(' pg_tblspc/' || oid::text, '') FROM pg_tablespace WHERE oid >= 16384
             AND (SELECT oid FROM pg_database WHERE datname = current_database()) IN (SELECT pg_tablespace_databases(oid)))));
 END $$`
 
 // revokeFlushSQL also covers the grantees of ALTER DEFAULT PRIVILEGES.
 const revokeFlushSQL = `DO $$ BEGIN EXECUTE 'REVOKE ALL ON FUNCTION ` + flushFunctionName + ` FROM ' || (
-    SELECT concat('PUBLIC', string_agg(', ' || grantee::regrole, '')) FROM pg_catalog.pg_proc, pg_catalog.aclexplode(proacl)
+    SELECT concat('PUBLIC', string_agg(', ' || grantee::regrole::text, '')) FROM pg_catalog.pg_proc, pg_catalog.aclexplode(proacl)
     WHERE oid = '` + flushFunctionName + `'::regproc AND grantee NOT IN (0, proowner)); END $$`
 
 // flushStateSQL returns the cell's role, or NULL unless a superuser owns the schema cellshift_admin.

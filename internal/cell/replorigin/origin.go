@@ -18,7 +18,7 @@ import (
 const originSlotsLifetime = 5 * time.Second
 
 // PrefixSQL starts the names of this database's replication origins, which are server-wide.
-const PrefixSQL = `(SELECT 'cellshift_' || oid || '_' FROM pg_database WHERE datname = current_database())`
+const PrefixSQL = `(SELECT 'cellshift_' || oid::text || '_' FROM pg_database WHERE datname = current_database())`
 
 // OriginFunctions are the functions with which a write session uses a replication origin.
 const OriginFunctions = "pg_replication_origin_create, pg_replication_origin_drop, pg_replication_origin_oid, pg_replication_origin_session_setup"
@@ -40,7 +40,7 @@ func SetUpOrigin(ctx context.Context, conn *pgx.Conn) (string, error) {
 	for index := 0; ; index++ {
 		// The session-level lock reserves the name until the connection ends.
 		var origin string
-		err := conn.QueryRow(ctx, `SELECT name, i FROM (SELECT `+PrefixSQL+` || i, i FROM generate_series($1::int, 1000) i OFFSET 0) origins(name, i)
+		err := conn.QueryRow(ctx, `SELECT name, i FROM (SELECT `+PrefixSQL+` || i::text, i FROM generate_series($1::int, 1000) i OFFSET 0) origins(name, i)
 			WHERE pg_try_advisory_lock(hashtextextended(name, 0)) LIMIT 1`, index).Scan(&origin, &index)
 		if err != nil {
 			return "", fmt.Errorf("reserve replication origin: %w", err)

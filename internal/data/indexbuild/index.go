@@ -60,7 +60,7 @@ const indexSQL = `
 			AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid
 				AND refclassid IN ('pg_proc'::regclass, 'pg_extension'::regclass, 'pg_constraint'::regclass)),
 		i.indisvalid AND i.indpred IS NULL AND c.relam = (SELECT oid FROM pg_am WHERE amname = 'btree'),
-		EXISTS (SELECT FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = i.indrelid AND indisvalid AND relname = '` + replacementPrefix + `' || c.oid)
+		EXISTS (SELECT FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = i.indrelid AND indisvalid AND relname = '` + replacementPrefix + `' || c.oid::text)
 	FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid JOIN pg_namespace n ON n.oid = c.relnamespace
 	WHERE `
 

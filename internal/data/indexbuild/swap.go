@@ -75,7 +75,7 @@ func (swapper *swapper) swapReplacement(ctx context.Context, placeholder index) 
 
 // dropObsoleteReplacements drops those whose placeholder a migration has dropped or rewritten. It must follow the builds, since queries use them until then.
 func (swapper *swapper) dropObsoleteReplacements(ctx context.Context) error {
-	obsolete, err := listIndexes(ctx, swapper.conn, replacementCondition+" AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = i.indrelid AND '"+replacementPrefix+"' || indexrelid = c.relname)")
+	obsolete, err := listIndexes(ctx, swapper.conn, replacementCondition+" AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = i.indrelid AND '"+replacementPrefix+"' || indexrelid::text = c.relname)")
 	if err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ const applicationIndexesSQL = `
 		ARRAY(SELECT '(' || pg_get_indexdef(i.indexrelid, n, false) || ')' FROM generate_series(1, i.indnkeyatts) n ORDER BY n),
 		c.relam = (SELECT oid FROM pg_am WHERE amname = 'btree'),
 		row_number() OVER (PARTITION BY coalesce(pg_partition_root(i.indexrelid), i.indexrelid) ORDER BY c.relpages DESC) = 1,
-		EXISTS (SELECT FROM sources WHERE index_oid = i.indexrelid AND i.indpred::text ~ ('funcid ' || sources.oid || ' ')),
+		EXISTS (SELECT FROM sources WHERE index_oid = i.indexrelid AND i.indpred::text ~ ('funcid ' || sources.oid::text || ' ')),
 		coalesce((SELECT min(name) FROM dependencies WHERE index_oid = i.indexrelid), ''),
 		ARRAY(SELECT DISTINCT extension FROM sources, extension_members WHERE index_oid = i.indexrelid AND strpos(lower(source), lower(member)) > 0),
 		concat_ws(' ', i.indexrelid, c.relfilenode, ARRAY(SELECT version FROM sources WHERE index_oid = i.indexrelid ORDER BY oid))

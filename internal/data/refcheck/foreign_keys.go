@@ -22,7 +22,7 @@ const (
 	SELECT position - 1, member, member::regclass::text, description, version, is_enabled IS TRUE, (SELECT reltuples::bigint FROM pg_class WHERE oid = member)
 	FROM unnest($1::oid[], $2::oid[], $3::text[]) WITH ORDINALITY AS links(child, parent, description, position), cellshift.list_members(child) AS member,
 		LATERAL (SELECT bool_and(tgenabled <> 'D') AS is_enabled,
-				md5(concat(string_agg(t.oid || ' ' || t.xmin, ',' ORDER BY t.oid), '/', (SELECT pg_sequence_last_value(to_regclass('cellshift.replica_write_count'))))) AS version
+				md5(concat(string_agg(t.oid::text || ' ' || t.xmin::text, ',' ORDER BY t.oid), '/', (SELECT pg_sequence_last_value(to_regclass('cellshift.replica_write_count'))))) AS version
 			FROM pg_trigger t WHERE tgrelid = ANY (member || ARRAY(SELECT cellshift.list_members(parent))) AND (starts_with(tgname, 'cellshift_replica_')
 				OR tgisinternal AND coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid) = CASE tgrelid WHEN member THEN parent ELSE child END)) AS triggers
 	WHERE (SELECT relkind FROM pg_class WHERE oid = member) = 'r'

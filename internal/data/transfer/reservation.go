@@ -12,7 +12,7 @@ import (
 // in the text array keysSQL, until the import ends. Unlike a recorded key, it gives no row to the tenant.
 func (side Side) getReserveSQL(link *tenancy.ParentLink, keysSQL string) string {
 	return pg.FormatSQL(`INSERT INTO cellshift.detached_parent (tenant, relation, parent_column, key, @claim_columns@)
-		SELECT DISTINCT ON (i.identifier) @tenant@, '', '', i.identifier, @claim_values@ FROM unnest(@keys@) k(key), LATERAL (SELECT @hash@ || '/' || @digest@) i(identifier)
+		SELECT DISTINCT ON (i.identifier) @tenant@, '', '', i.identifier, @claim_values@ FROM unnest(@keys@) k(key), LATERAL (SELECT (@hash@)::text || '/' || (@digest@)::text) i(identifier)
 		WHERE k.key IS NOT NULL AND NOT EXISTS (SELECT FROM cellshift.detached_parent d WHERE d.key = i.identifier AND d.relation = '' AND d.tenant = @tenant@ OFFSET 0)`, pg.Operands{
 		"claim_columns": fence.ClaimColumns, "tenant": pg.QuoteLiteral(side.Tenant), "claim_values": fence.GetClaimValuesSQL(link, "k.key"),
 		"keys": keysSQL, "hash": link.GetKeyHashExpression("k.key"), "digest": link.GetKeyDigestExpression("k.key"),

@@ -31,7 +31,7 @@ const installedTriggersSQL = `
 const createTriggerSQL = `
 	CREATE OR REPLACE FUNCTION cellshift.@function@() RETURNS trigger LANGUAGE plpgsql @volatility@ SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS @source@;
 	REVOKE ALL ON FUNCTION cellshift.@function@ FROM PUBLIC;
-	SELECT cellshift.execute_ddl('GRANT EXECUTE ON FUNCTION cellshift.@function@ TO ' || relowner::regrole) FROM pg_class WHERE oid = @oid@;
+	SELECT cellshift.execute_ddl('GRANT EXECUTE ON FUNCTION cellshift.@function@ TO ' || relowner::regrole::text) FROM pg_class WHERE oid = @oid@;
 	SET LOCAL cellshift.is_installing = on;
 	CREATE @kind@ TRIGGER @name@ @events@ ON @table@ @deferral@ FOR EACH @level@ EXECUTE FUNCTION cellshift.@function@();
 	SELECT cellshift.enable_trigger(@oid@, @name_literal@, 'A') WHERE '@mode@' = 'A';`
@@ -56,7 +56,7 @@ const resetSQL = `
 	DELETE FROM cellshift.global_checkpoint WHERE EXISTS (TABLE former);`
 
 const dropUnusedFunctionsSQL = `
-	SELECT cellshift.execute_ddl('DROP FUNCTION ' || oid::regprocedure) FROM pg_proc
+	SELECT cellshift.execute_ddl('DROP FUNCTION ' || oid::regprocedure::text) FROM pg_proc
 	WHERE pronamespace = 'cellshift'::regnamespace AND starts_with(proname, 'global_trigger_') AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = pg_proc.oid);`
 
 type installedTrigger struct {

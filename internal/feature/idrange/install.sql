@@ -117,7 +117,7 @@ BEGIN
     SELECT * INTO STRICT declared FROM cellshift.declared_sequence WHERE seqrelid = sequence_oid;
     PERFORM cellshift.alter_sequence(sequence_oid, concat('MINVALUE ', greatest(least(first_value, last_value), declared.min_value),
         ' MAXVALUE ', least(greatest(first_value, last_value), declared.max_value),
-        ' START ', least(greatest(start_value, declared.min_value), declared.max_value), ' RESTART ' || restart_value));
+        ' START ', least(greatest(start_value, declared.min_value), declared.max_value), ' RESTART ' || restart_value::text));
     PERFORM cellshift.record_declared_limits(sequence_oid, declared.min_value, declared.max_value, declared.start_value);
 END
 $$;
@@ -157,7 +157,7 @@ DECLARE
     first_position numeric;
     needs_jump boolean;
 BEGIN
-    PERFORM cellshift.alter_sequence(sequence_oid, 'CACHE ' || seqcache) FROM pg_sequence WHERE seqrelid = sequence_oid;
+    PERFORM cellshift.alter_sequence(sequence_oid, 'CACHE ' || seqcache::text) FROM pg_sequence WHERE seqrelid = sequence_oid;
     EXECUTE format('SELECT last_value, seqincrement FROM %s, pg_sequence WHERE seqrelid = $1', sequence_oid) INTO old_position, step USING sequence_oid;
     needs_jump := (first_value - old_position) * step > 0;
     -- A multiple of the increment keeps the residue, and the blocks that clients derive from an increment above 1.
@@ -401,7 +401,7 @@ BEGIN
             min(column_name) FILTER (WHERE is_new_use) AS new_column
         FROM sequence_use JOIN cellshift.declared_sequence ON seqrelid = sequence_oid AND NOT seqcycle AND (is_new_use OR NOT is_limited)
         LEFT JOIN pg_attribute ON (attrelid, attnum) = (table_oid, column_number),
-        LATERAL (SELECT table_oid::regclass || '.' || quote_ident(attname)) AS names(column_name)
+        LATERAL (SELECT table_oid::regclass::text || '.' || quote_ident(attname)) AS names(column_name)
         WHERE EXISTS (TABLE cellshift.sequence_setting) GROUP BY seqrelid, is_limited
     LOOP
         CONTINUE WHEN candidate.is_limited AND candidate.old_column IS NULL;

@@ -60,7 +60,7 @@ func (s *survey) findBlockedSequences(ctx context.Context, changes []limitChange
 	}
 	waitTimeout := lockTimeoutDivisor * s.maxLockTimeout
 	for start := time.Now(); len(timeouts) > 0; {
-		rows, _ := s.conn.Query(ctx, `SELECT name, coalesce('pid ' || pid, 'a prepared transaction'), age_seconds
+		rows, _ := s.conn.Query(ctx, `SELECT name, coalesce('pid ' || pid::text, 'a prepared transaction'), age_seconds
 			FROM unnest($1::text[]) AS name JOIN cellshift.list_sequence_users() ON relation = to_regclass(name)`, slices.Collect(maps.Keys(timeouts)))
 		remaining := map[string]time.Duration{}
 		var name, user string

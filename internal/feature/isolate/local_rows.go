@@ -30,7 +30,7 @@ const (
 	childColumnsSQL   = `(SELECT string_agg('child.' || quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = k.conrelid AND attnum = ANY (k.conkey))`
 	foreignKeyJoinSQL = `(
 SELECT string_agg(format('parent.%I OPERATOR(%s.%s) child.%I%s', parent_column.attname, oprnamespace::regnamespace, oprname, child_column.attname,
-    ' COLLATE ' || nullif(parent_column.attcollation, 0)::regcollation), ' AND ')
+    ' COLLATE ' || nullif(parent_column.attcollation, 0)::regcollation::text), ' AND ')
 FROM unnest(k.conkey, k.confkey, k.conpfeqop) AS pair(child_number, parent_number, operator)
 JOIN pg_attribute child_column ON (child_column.attrelid, child_column.attnum) = (k.conrelid, child_number)
 JOIN pg_attribute parent_column ON (parent_column.attrelid, parent_column.attnum) = (k.confrelid, parent_number)

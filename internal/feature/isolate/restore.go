@@ -24,7 +24,7 @@ SELECT format('GRANT %s TO %I', privilege, role_name), format('REVOKE %s FROM %I
     SELECT format('%s ON SCHEMA %I', name, nspname), role_name FROM pg_namespace, unnest($2::text[]) role_name, unnest('{USAGE, CREATE}'::text[]) name
     WHERE NOT starts_with(nspname, 'pg_') AND nspname <> 'information_schema' AND NOT has_schema_privilege(role_name, oid, name)
     UNION ALL
-    SELECT 'REFERENCES ON ' || oid::regclass, $1::text FROM pg_class
+    SELECT 'REFERENCES ON ' || oid::regclass::text, $1::text FROM pg_class
     WHERE oid >= 16384 AND relkind IN ('r', 'p') AND NOT has_table_privilege($1::text, oid, 'REFERENCES')
 ) AS lacking(privilege, role_name)`
 

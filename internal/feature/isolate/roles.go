@@ -33,14 +33,14 @@ SELECT statement, role_name, lacks_password FROM (
     SELECT 1, concat(format('CREATE ROLE %I CONNECTION LIMIT %s', rolname, rolconnlimit), CASE WHEN rolcanlogin THEN ' LOGIN' END, CASE WHEN NOT rolinherit THEN ' NOINHERIT' END,
             CASE WHEN rolsuper THEN ' SUPERUSER' END, CASE WHEN rolcreatedb THEN ' CREATEDB' END, CASE WHEN rolcreaterole THEN ' CREATEROLE' END,
             CASE WHEN rolreplication THEN ' REPLICATION' END, CASE WHEN rolbypassrls THEN ' BYPASSRLS' END,
-            ' PASSWORD ' || quote_literal(nullif(rolpassword, '********')), ' VALID UNTIL ' || quote_literal(rolvaliduntil)),
+            ' PASSWORD ' || quote_literal(nullif(rolpassword, '********')), ' VALID UNTIL ' || quote_literal(rolvaliduntil::text)),
         rolname::text, rolcanlogin AND rolpassword IS NOT DISTINCT FROM '********'
     FROM missing WHERE is_ordinary
     UNION ALL
     SELECT 1, format('CREATE ROLE %1$I; COMMENT ON ROLE %1$I IS %2$L', rolname, '` + placeholderComment + `'), '', false FROM missing WHERE NOT is_ordinary
     UNION ALL
     SELECT 2, format('GRANT %s TO %s', roleid::regrole, member::regrole) || coalesce(
-        ' WITH ADMIN ' || admin_option || ', INHERIT ' || (options ->> 'inherit_option') || ', SET ' || (options ->> 'set_option'), CASE WHEN admin_option THEN ' WITH ADMIN OPTION' ELSE '' END), '', false
+        ' WITH ADMIN ' || admin_option::text || ', INHERIT ' || (options ->> 'inherit_option') || ', SET ' || (options ->> 'set_option'), CASE WHEN admin_option THEN ' WITH ADMIN OPTION' ELSE '' END), '', false
     FROM membership WHERE member IN (TABLE needed) AND (member IN (SELECT oid FROM missing) OR roleid IN (SELECT oid FROM missing) AND pg_get_userbyid(member) <> session_user)
     UNION ALL
     SELECT 3, format(` + settingFormatSQL + `, option_name, option_value, format('ROLE %I', rolname)), '', false

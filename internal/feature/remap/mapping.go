@@ -99,7 +99,7 @@ func (m *Mapping) GetTargetSQL(table tenancy.TableName, column tenancy.Column, a
 		fmt.Fprintf(&branches, " WHEN %s%s", condition, formatBranch(value, applied, column))
 		if current.isKey {
 			first, last := applied.getSkippedRange()
-			branches.WriteString(pg.FormatSQL(" WHEN @value@ BETWEEN @first@ AND @last@ THEN (@marker@ || @value@)::@type@", pg.Operands{
+			branches.WriteString(pg.FormatSQL(" WHEN @value@ BETWEEN @first@ AND @last@ THEN (@marker@ || (@value@)::pg_catalog.text)::@type@", pg.Operands{
 				"value": value, "first": fmt.Sprint(first), "last": fmt.Sprint(last),
 				"marker": pg.QuoteLiteral(fmt.Sprintf("%s%s.%s = ", unmappableMarker, table, column.Name)), "type": column.GetBaseType(),
 			}))

@@ -27,7 +27,7 @@ const (
 // dueVacuumsSQL lists a statement for each table of $1, or partition of one, that the target's autovacuum would process.
 // It uses the server's thresholds, and leaves a table with options of its own to autovacuum.
 const dueVacuumsSQL = `
-	SELECT CASE WHEN needs_vacuum THEN 'VACUUM (ANALYZE ' || needs_analyze || ', SKIP_LOCKED, TRUNCATE false, PARALLEL 0) ' ELSE 'ANALYZE (SKIP_LOCKED) ' END || oid::regclass
+	SELECT CASE WHEN needs_vacuum THEN 'VACUUM (ANALYZE ' || needs_analyze || ', SKIP_LOCKED, TRUNCATE false, PARALLEL 0) ' ELSE 'ANALYZE (SKIP_LOCKED) ' END || oid::regclass::text
 	FROM pg_class, greatest(reltuples, 0) AS row_count, LATERAL (SELECT
 		pg_stat_get_ins_since_vacuum(oid) > nullif(current_setting('autovacuum_vacuum_insert_threshold')::integer, -1)
 			+ row_count * current_setting('autovacuum_vacuum_insert_scale_factor')::real AS needs_vacuum,

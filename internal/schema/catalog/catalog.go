@@ -75,9 +75,9 @@ const fingerprintSQL = `
 				';' ORDER BY c.oid) FILTER (WHERE c.oid <> ALL ($1))) AS definition_version
 		FROM pg_class c LEFT JOIN type_versions ON table_oid = c.oid, LATERAL (SELECT
 			(SELECT string_agg(xmin::text, ',' ORDER BY inhparent) FROM pg_inherits WHERE inhrelid = c.oid),
-			(SELECT string_agg(t.xmin || ' ' || (SELECT xmin FROM pg_proc WHERE oid = t.tgfoid), ',' ORDER BY t.tgname)
+			(SELECT string_agg(t.xmin::text || ' ' || (SELECT xmin FROM pg_proc WHERE oid = t.tgfoid)::text, ',' ORDER BY t.tgname)
 				FROM pg_trigger t WHERE t.tgrelid = c.oid AND starts_with(t.tgname, 'cellshift_')),
-			(SELECT string_agg(oid || ' ' || xmin, ',' ORDER BY oid) FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f' AND conparentid = 0)
+			(SELECT string_agg(oid::text || ' ' || xmin::text, ',' ORDER BY oid) FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f' AND conparentid = 0)
 			OFFSET 0) AS versions(attachment, fence_triggers, foreign_keys)
 		WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p') AND c.relpersistence <> 't' GROUP BY 1)
 	SELECT table_oid, storage_version, rows_version, foreign_key_version, definition_version, columns.* FROM tables LEFT JOIN type_versions USING (table_oid), LATERAL (

@@ -14,7 +14,7 @@ import (
 // definitionVersionsSQL divides what a splitDigest covers by object. It has a row for each relation, and one with OID 0 for each other object.
 // A column counts by its content, which leaves out its privileges.
 var definitionVersionsSQL = fmt.Sprintf(relationsFormat, tablesCondition) + `
-	SELECT oid, coalesce(pg_partition_root(oid), oid)::oid, 'relation ' || oid::regclass, is_table, md5(concat_ws('/', version, CASE WHEN NOT is_table THEN relfilenode END))
+	SELECT oid, coalesce(pg_partition_root(oid), oid)::oid, 'relation ' || oid::regclass::text, is_table, md5(concat_ws('/', version, CASE WHEN NOT is_table THEN relfilenode END))
 	FROM relations JOIN (
 		SELECT relation, string_agg(version, ',' ORDER BY version COLLATE "C") FROM (
 			SELECT oid, concat_ws('/', relnamespace::regnamespace, ` + relationContentSQL + `) FROM relations

@@ -36,7 +36,7 @@ const (
 	sessionSQL = "SET LOCAL search_path = pg_catalog; SET LOCAL jit = off; SET LOCAL client_encoding = 'SQL_ASCII'; "
 	// stampSQL returns the fields of Stamp.
 	stampSQL = `WITH ` + fenceObjectsSQL + `
-		SELECT coalesce(code_version || concat(' ', extract(epoch FROM pg_postmaster_start_time()), ' ', to_regnamespace('cellshift')::oid, ' ',
+		SELECT coalesce(code_version::text || concat(' ', extract(epoch FROM pg_postmaster_start_time()), ' ', to_regnamespace('cellshift')::oid, ' ',
 				EXISTS (TABLE global_read_check), ' ', (SELECT md5(description) FROM tenant_sequence_pattern)), ''),
 			CASE WHEN code_version IS NULL THEN -1 ELSE ` + CodeVersionSQL + ` END, coalesce(lock_version, -1),
 			 (extract(epoch FROM clock_timestamp()) * 1000000)::int8

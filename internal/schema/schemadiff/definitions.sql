@@ -18,7 +18,7 @@ role AS MATERIALIZED (
 relation AS MATERIALIZED (
     SELECT c.oid, relname, relkind, relowner, relacl, relrowsecurity, relforcerowsecurity, reloptions, c.oid::regclass::text AS name,
         CASE WHEN relispartition THEN 'partition ' WHEN relkind = 'v' THEN 'view ' WHEN relkind = 'm' THEN 'materialized view '
-            WHEN relkind = 'S' THEN 'sequence ' WHEN relkind = 'f' THEN 'foreign table ' ELSE 'table ' END || c.oid::regclass AS object,
+            WHEN relkind = 'S' THEN 'sequence ' WHEN relkind = 'f' THEN 'foreign table ' ELSE 'table ' END || c.oid::regclass::text AS object,
         CASE WHEN relispartition THEN pg_partition_root(c.oid)::oid ELSE c.oid END = ANY ($1::oid[]) AS is_local
     FROM pg_class c WHERE relkind IN ('r', 'p', 'v', 'm', 'S', 'f') AND relnamespace IN (SELECT oid FROM namespace)
         AND c.oid NOT IN (SELECT objid FROM member WHERE classid = 'pg_class'::regclass)
@@ -30,13 +30,13 @@ attribute AS MATERIALIZED (
     WHERE attnum > 0 AND NOT attisdropped AND relkind <> 'S' AND NOT starts_with(r.object, 'partition ')
 ),
 routine AS MATERIALIZED (
-    SELECT p.*, 'function ' || p.oid::regprocedure AS object FROM pg_proc p
+    SELECT p.*, 'function ' || p.oid::regprocedure::text AS object FROM pg_proc p
     WHERE pronamespace IN (SELECT oid FROM namespace) AND p.oid NOT IN (SELECT objid FROM member WHERE classid = 'pg_proc'::regclass)
         -- The constructors of range types differ between versions.
         AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i')
 ),
 data_type AS MATERIALIZED (
-    SELECT t.*, 'type ' || t.oid::regtype AS object FROM pg_type t
+    SELECT t.*, 'type ' || t.oid::regtype::text AS object FROM pg_type t
     WHERE typnamespace IN (SELECT oid FROM namespace) AND t.oid NOT IN (SELECT objid FROM member WHERE classid = 'pg_type'::regclass)
         AND (typtype IN ('d', 'e', 'r') OR typtype = 'c' AND (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c')
 ),
@@ -78,27 +78,27 @@ plain(object, property, value) AS (
         CASE provolatile WHEN 'i' THEN 'IMMUTABLE' WHEN 's' THEN 'STABLE' END, CASE WHEN proisstrict THEN 'STRICT' END,
         CASE WHEN prosecdef THEN 'SECURITY DEFINER' END, CASE WHEN proleakproof THEN 'LEAKPROOF' END) FROM routine
     UNION ALL SELECT object, 'setting ' || lower(option_name), option_value FROM routine, pg_options_to_table(proconfig)
-    UNION ALL SELECT object, 'body', 'hash ' || hashtextextended(prosrc COLLATE "C", 0) FROM routine WHERE prosqlbody IS NULL
+    UNION ALL SELECT object, 'body', 'hash ' || hashtextextended(prosrc COLLATE "C", 0)::text FROM routine WHERE prosqlbody IS NULL
     UNION ALL SELECT object, 'aggregate', concat_ws(' ', aggtransfn::regprocedure, nullif(aggfinalfn::oid, 0)::regprocedure, agginitval)
         FROM routine JOIN pg_aggregate ON aggfnoid = oid
     UNION ALL SELECT object, 'definition', CASE typtype
-        WHEN 'd' THEN concat_ws(' ', format_type(typbasetype, typtypmod), 'COLLATE ' || nullif(nullif(typcollation, 0), 100)::regcollation, CASE WHEN typnotnull THEN 'NOT NULL' END)
+        WHEN 'd' THEN concat_ws(' ', format_type(typbasetype, typtypmod), 'COLLATE ' || nullif(nullif(typcollation, 0), 100)::regcollation::text, CASE WHEN typnotnull THEN 'NOT NULL' END)
         WHEN 'e' THEN ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)::text
-        WHEN 'r' THEN (SELECT 'range of ' || rngsubtype::regtype FROM pg_range WHERE rngtypid = t.oid)
+        WHEN 'r' THEN (SELECT 'range of ' || rngsubtype::regtype::text FROM pg_range WHERE rngtypid = t.oid)
         ELSE ARRAY(SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = typrelid AND NOT attisdropped ORDER BY attnum)::text
         END FROM data_type t
     -- These objects have one property.
     UNION ALL SELECT object, unnest('{"", definition}'::text[]), unnest(ARRAY['', value]) FROM (
-        SELECT 'collation ' || c.oid::regcollation, concat_ws(' ', collprovider, collcollate, nullif(collctype, collcollate),
+        SELECT 'collation ' || c.oid::regcollation::text, concat_ws(' ', collprovider, collcollate, nullif(collctype, collcollate),
             translate(coalesce(to_jsonb(c) ->> 'colllocale', to_jsonb(c) ->> 'colliculocale'), '_', '-'), to_jsonb(c) ->> 'collicurules', CASE WHEN NOT collisdeterministic THEN 'nondeterministic' END), c.tableoid, c.oid
         FROM pg_collation c WHERE collnamespace IN (SELECT oid FROM namespace)
-        UNION ALL SELECT 'operator ' || oid::regoperator, oprcode::regprocedure::text, tableoid, oid FROM pg_operator WHERE oprnamespace IN (SELECT oid FROM namespace)
+        UNION ALL SELECT 'operator ' || oid::regoperator::text, oprcode::regprocedure::text, tableoid, oid FROM pg_operator WHERE oprnamespace IN (SELECT oid FROM namespace)
         UNION ALL SELECT format('cast %s to %s', castsource::regtype, casttarget::regtype), concat_ws(' ', nullif(castfunc, 0)::regprocedure, castcontext, castmethod), tableoid, oid
         FROM pg_cast c WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_cast'::regclass AND objid = c.oid AND deptype = 'i')
-        UNION ALL SELECT 'text search dictionary ' || d.oid::regdictionary, concat_ws(' ', tmplname, dictinitoption), d.tableoid, d.oid
+        UNION ALL SELECT 'text search dictionary ' || d.oid::regdictionary::text, concat_ws(' ', tmplname, dictinitoption), d.tableoid, d.oid
         FROM pg_ts_dict d JOIN pg_ts_template t ON t.oid = dicttemplate WHERE dictnamespace IN (SELECT oid FROM namespace)
-        UNION ALL SELECT 'text search configuration ' || c.oid::regconfig, ARRAY(
-            SELECT maptokentype || ':' || mapdict::regdictionary FROM pg_ts_config_map WHERE mapcfg = c.oid ORDER BY maptokentype, mapseqno)::text, c.tableoid, c.oid
+        UNION ALL SELECT 'text search configuration ' || c.oid::regconfig::text, ARRAY(
+            SELECT maptokentype::text || ':' || mapdict::regdictionary::text FROM pg_ts_config_map WHERE mapcfg = c.oid ORDER BY maptokentype, mapseqno)::text, c.tableoid, c.oid
         FROM pg_ts_config c WHERE cfgnamespace IN (SELECT oid FROM namespace)
     ) AS single(object, value, classid, objid) WHERE (classid, objid) NOT IN (TABLE member)
 ),
@@ -106,7 +106,7 @@ role_property(name, property, value) AS (
     SELECT name, '', '' FROM role
     UNION ALL SELECT name, 'attributes', concat_ws(' ', CASE WHEN rolcanlogin THEN 'LOGIN' ELSE 'NOLOGIN' END,
         CASE WHEN rolsuper THEN 'SUPERUSER' WHEN rolbypassrls THEN 'BYPASSRLS' END) FROM role
-    UNION ALL SELECT name, 'membership in ' || roleid::regrole, CASE WHEN bool_or(inherits) THEN 'INHERIT' ELSE 'SET' END
+    UNION ALL SELECT name, 'membership in ' || roleid::regrole::text, CASE WHEN bool_or(inherits) THEN 'INHERIT' ELSE 'SET' END
         FROM role JOIN pg_auth_members m ON m.member = role.oid, coalesce((to_jsonb(m) ->> 'inherit_option')::boolean, rolinherit) AS inherits
         WHERE (inherits OR coalesce((to_jsonb(m) ->> 'set_option')::boolean, true)) AND NOT rolsuper
             AND (NOT starts_with(roleid::regrole::text, 'pg_') OR roleid IN ('pg_read_all_data'::regrole, 'pg_write_all_data'::regrole))
@@ -151,7 +151,7 @@ parsed(object, property, value, form, context, sql) AS (
     UNION ALL SELECT object, 'index ' || quote_ident(i.relname),
         concat_ws(' ', 'USING', (SELECT amname FROM pg_am WHERE oid = i.relam),
             (SELECT string_agg(concat_ws(' ', opcname, CASE WHEN indoption[key] & 1 = 1 THEN 'DESC' END, CASE indoption[key] WHEN 1 THEN 'NULLS LAST' WHEN 2 THEN 'NULLS FIRST' END,
-                    'COLLATE ' || nullif(nullif(indcollation[key], 0), 100)::regcollation), ', ' ORDER BY key)
+                    'COLLATE ' || nullif(nullif(indcollation[key], 0), 100)::regcollation::text), ', ' ORDER BY key)
                 FROM generate_series(0, indnkeyatts - 1) AS key JOIN pg_opclass ON pg_opclass.oid = indclass[key]),
             CASE WHEN predicate <> '' THEN 'with a predicate' END), 'expression', name,
         array_to_string(ARRAY(SELECT pg_get_indexdef(indexrelid, key, false) FROM generate_series(1, indnatts) AS key) || nullif(predicate, ''), ', ')

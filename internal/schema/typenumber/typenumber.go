@@ -16,7 +16,7 @@ const (
 	firstTypeNumber = 1 << 30
 
 	// CatalogSQL returns the rows for ParseCatalog. It needs pg_catalog as its search_path.
-	CatalogSQL = `SELECT types.oid::text, coalesce(first_name || coalesce(' #' || nullif(generation, 0), ''), CASE WHEN typelem = 0 OR typsend <> 'array_send'::regproc THEN cellshift.format_type_name(types.oid) END, ''),
+	CatalogSQL = `SELECT types.oid::text, coalesce(first_name || coalesce(' #' || nullif(generation, 0)::text, ''), CASE WHEN typelem = 0 OR typsend <> 'array_send'::regproc THEN cellshift.format_type_name(types.oid) END, ''),
 			typtype::text, (typsend = 'array_send'::regproc AND typtype = 'b')::text,
 			coalesce(nullif(typbasetype, 0), ranges.rngsubtype, multiranges.rngsubtype, typelem)::text, extract(epoch FROM pg_postmaster_start_time())::text
 		FROM pg_type AS types JOIN pg_namespace ON pg_namespace.oid = typnamespace AND types.oid >= 16384 AND NOT starts_with(nspname, 'pg_temp_')

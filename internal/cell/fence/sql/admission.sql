@@ -101,8 +101,8 @@ BEGIN
         RETURN NULL;
     END IF;
     -- The state must not be older than the generation.
-    RETURN CASE cellshift.get_state(tenant_key) WHEN 'active' THEN '0 ' || generation
-        WHEN 'exporting' THEN CASE WHEN is_announced THEN 'cutover' ELSE '0 ' || generation || ' exporting' END END;
+    RETURN CASE cellshift.get_state(tenant_key) WHEN 'active' THEN '0 ' || generation::text
+        WHEN 'exporting' THEN CASE WHEN is_announced THEN 'cutover' ELSE '0 ' || generation::text || ' exporting' END END;
 END $$;
 
 -- check_owner for a router, which knows that the owner's epoch is at least minimum_epoch. It also assigns both tenant settings. The result

@@ -2,7 +2,7 @@
 -- So it serves no tenant until a controller has sealed those that have left. Meanwhile it trusts only a router, which has checked its route.
 
 CREATE OR REPLACE FUNCTION cellshift.get_database_id() RETURNS text
-LANGUAGE sql RETURN (SELECT (pg_control_system()).system_identifier || '/' || oid FROM pg_database WHERE datname = current_database());
+LANGUAGE sql RETURN (SELECT (pg_control_system()).system_identifier::text || '/' || oid::text FROM pg_database WHERE datname = current_database());
 
 CREATE OR REPLACE FUNCTION cellshift.is_current_incarnation(start_time timestamptz, timeline integer) RETURNS boolean
 LANGUAGE sql RETURN NOT pg_is_in_recovery() AND start_time = pg_postmaster_start_time() AND timeline = cellshift.get_timeline();

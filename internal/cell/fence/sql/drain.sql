@@ -11,7 +11,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.register_transfer() RETURNS xid8
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM pg_advisory_xact_lock(cellshift.get_named_lock('transfer ' || pg_current_xact_id()));
+    PERFORM pg_advisory_xact_lock(cellshift.get_named_lock('transfer ' || pg_current_xact_id()::text));
     RETURN pg_current_xact_id();
 END $$;
 
@@ -22,7 +22,7 @@ DECLARE
     transaction_id xid8;
 BEGIN
     FOREACH transaction_id IN ARRAY transaction_ids LOOP
-        PERFORM pg_advisory_xact_lock_shared(cellshift.get_named_lock('transfer ' || transaction_id));
+        PERFORM pg_advisory_xact_lock_shared(cellshift.get_named_lock('transfer ' || transaction_id::text));
         IF pg_xact_status(transaction_id) IS DISTINCT FROM 'committed' THEN
             RAISE EXCEPTION 'transaction % of the final round has not committed', transaction_id USING ERRCODE = 'CS009';
         END IF;

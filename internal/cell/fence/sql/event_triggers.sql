@@ -13,20 +13,20 @@ BEGIN
         WITH RECURSIVE write_calls(tree) AS MATERIALIZED (
             SELECT string_agg(DISTINCT call[1], ' ') FROM (
                 SELECT concat(':funcid ', tgfoid, ' ', tgqual) FROM pg_trigger WHERE NOT tgisinternal AND NOT starts_with(tgname, 'cellshift_')
-                UNION SELECT ':funcid ' || evtfoid FROM pg_event_trigger UNION SELECT adbin::text FROM pg_attrdef UNION SELECT conbin::text FROM pg_constraint
+                UNION SELECT ':funcid ' || evtfoid::text FROM pg_event_trigger UNION SELECT adbin::text FROM pg_attrdef UNION SELECT conbin::text FROM pg_constraint
                 UNION SELECT typdefaultbin::text FROM pg_type WHERE typtype = 'd') AS attached(tree), regexp_matches(tree COLLATE "C", ':funcid \d+', 'g') AS call),
         code(source, tree, is_locking) AS (
             SELECT '' COLLATE "C", tree COLLATE "C", false FROM (
-                SELECT ':funcid ' || unnest(functions)
-                UNION ALL SELECT ':funcid ' || refobjid FROM pg_depend WHERE includes_expressions AND refclassid = 'pg_proc'::regclass AND age(xmin) <= 0
+                SELECT ':funcid ' || unnest(functions)::text
+                UNION ALL SELECT ':funcid ' || refobjid::text FROM pg_depend WHERE includes_expressions AND refclassid = 'pg_proc'::regclass AND age(xmin) <= 0
                 UNION ALL SELECT concat(ev_qual, ev_action) FROM pg_rewrite WHERE includes_expressions AND oid >= 16384 AND age(xmin) <= 0
                 UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE includes_expressions AND age(xmin) <= 0
                 UNION ALL SELECT adbin::text FROM pg_attrdef WHERE includes_expressions AND age(xmin) <= 0
                 UNION ALL SELECT conbin::text FROM pg_constraint WHERE includes_expressions AND age(xmin) <= 0 AND conbin IS NOT NULL
                 UNION ALL SELECT tgqual::text FROM pg_trigger WHERE includes_expressions AND age(xmin) <= 0 AND tgqual IS NOT NULL
                 UNION ALL SELECT typdefaultbin::text FROM pg_type WHERE includes_expressions AND oid >= 16384 AND age(xmin) <= 0 AND typdefaultbin IS NOT NULL
-                UNION ALL SELECT ':funcid ' || oprcode::oid FROM pg_operator WHERE includes_expressions AND oid >= 16384 AND age(xmin) <= 0
-                UNION ALL SELECT ':funcid ' || castfunc FROM pg_cast WHERE includes_expressions AND oid >= 16384 AND age(xmin) <= 0) AS changed(tree)
+                UNION ALL SELECT ':funcid ' || oprcode::oid::text FROM pg_operator WHERE includes_expressions AND oid >= 16384 AND age(xmin) <= 0
+                UNION ALL SELECT ':funcid ' || castfunc::text FROM pg_cast WHERE includes_expressions AND oid >= 16384 AND age(xmin) <= 0) AS changed(tree)
             UNION
             SELECT prosrc, concat(prosqlbody, proargdefaults,
                     CASE WHEN prosrc ~* '\m(insert|update|delete|merge|truncate|copy|create|alter|drop|grant|revoke|comment|security|import|refresh|reindex)\M'

@@ -38,6 +38,6 @@ BEGIN
     generation := pg_sequence_last_value('cellshift.export_generation');
     PERFORM cellshift.define_predicate('cellshift.is_exporting_at(text, bigint)', (
         SELECT CASE count(*) WHEN 0 THEN 'false' ELSE concat('cellshift.get_writer_timeline() OPERATOR(pg_catalog.=) ', current_timeline,
-            ' AND $2 OPERATOR(pg_catalog.=) ', quote_nullable(generation), '::pg_catalog.int8 AND pg_catalog.jsonb_exists(', quote_literal(jsonb_object_agg(tenant, true)), ', $1)') END
+            ' AND $2 OPERATOR(pg_catalog.=) ', quote_nullable(generation::text), '::pg_catalog.int8 AND pg_catalog.jsonb_exists(', quote_literal(jsonb_object_agg(tenant, true)::text), ', $1)') END
         FROM cellshift.ownership WHERE state = 'exporting' AND xmax = '0'::xid AND timeline IN (0, current_timeline) AND NOT cellshift.is_warm_up_key(tenant)));
 END $$;

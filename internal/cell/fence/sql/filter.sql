@@ -40,7 +40,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.is_flag_current(function_name text, value boolean) RETURNS boolean
-LANGUAGE sql RETURN EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc(function_name) AND prosrc = 'SELECT ' || value AND provolatile = 's');
+LANGUAGE sql RETURN EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc(function_name) AND prosrc = 'SELECT ' || value::text AND provolatile = 's');
 
 -- Like define_predicate, for a function without parameters that another inlined function calls. It must not be IMMUTABLE: the planner
 -- would then evaluate it instead of inlining it, and record no dependency by which its replacement invalidates the plan.
@@ -49,7 +49,7 @@ LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM cellshift.lock_filter();
     IF NOT cellshift.is_flag_current(function_name, value) THEN
-        PERFORM cellshift.execute_without_event_triggers(format('CREATE OR REPLACE FUNCTION %s() RETURNS boolean LANGUAGE sql STABLE AS %L', function_name, 'SELECT ' || value));
+        PERFORM cellshift.execute_without_event_triggers(format('CREATE OR REPLACE FUNCTION %s() RETURNS boolean LANGUAGE sql STABLE AS %L', function_name, 'SELECT ' || value::text));
     END IF;
 END $$;
 

@@ -45,7 +45,7 @@ BEGIN
             SELECT name FROM cellshift.generated_function
             EXCEPT SELECT unnest(cellshift.list_called_functions(prosrc)) FROM pg_proc WHERE pronamespace = 'cellshift'::regnamespace AND proname ~ '^fence_[0-9]+$'
         LOOP
-            PERFORM cellshift.execute_ddl('DROP FUNCTION ' || unused);
+            PERFORM cellshift.execute_ddl('DROP FUNCTION ' || unused::text);
         END LOOP;
     END IF;
 END $$;

@@ -252,7 +252,7 @@ BEGIN
                 string_agg(format('($1).%I', child.attname), ', '), string_agg(format('($2).%I', child.attname), ', '),
                 CASE WHEN referenced.relkind = 'r' THEN 'ONLY ' END, referenced.oid::regclass,
                 string_agg(format('referenced.%I OPERATOR(%s.%s) ($1).%I%s', parent.attname, equality.oprnamespace::regnamespace, equality.oprname,
-                    child.attname, ' COLLATE ' || nullif(parent.attcollation, 0)::regcollation), ' AND '))
+                    child.attname, ' COLLATE ' || nullif(parent.attcollation, 0)::regcollation::text), ' AND '))
             FROM pg_constraint AS foreign_key
             JOIN pg_class AS referenced ON referenced.oid = foreign_key.confrelid
             CROSS JOIN unnest(foreign_key.conkey, foreign_key.confkey, foreign_key.conpfeqop) AS pair(child_number, parent_number, operator_oid)

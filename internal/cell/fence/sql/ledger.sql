@@ -41,7 +41,7 @@ BEGIN
     IF NOT FOUND THEN
         SELECT * INTO entry FROM cellshift.target_ledger WHERE tenant = tenant_key AND ledger_id = expected_id;
         PERFORM cellshift.raise_ledger_violation('the target has %s, and the log reader has released round %s up to LSN %s',
-            coalesce('round ' || entry.round_number || ' up to LSN ' || entry.applied_lsn, 'no ledger'), required_round::text, start_lsn::text);
+            coalesce('round ' || entry.round_number::text || ' up to LSN ' || entry.applied_lsn::text, 'no ledger'), required_round::text, start_lsn::text);
     END IF;
 END $$;
 

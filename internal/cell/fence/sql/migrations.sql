@@ -77,7 +77,7 @@ BEGIN
         SELECT relation FROM cellshift.fenced_table JOIN pg_class ON oid = relation AND relispartition
         WHERE pg_partition_root(relation) = ANY (relations) AND pg_partition_root(relation) IN (SELECT relation FROM cellshift.fenced_table)
     LOOP
-        PERFORM cellshift.drop_triggers(affected, ARRAY['cellshift_cascade_' || affected, '~cellshift_creator_' || affected, 'cellshift_fence_' || affected, 'cellshift_replica_' || affected]);
+        PERFORM cellshift.drop_triggers(affected, ARRAY['cellshift_cascade_' || affected::text, '~cellshift_creator_' || affected::text, 'cellshift_fence_' || affected::text, 'cellshift_replica_' || affected::text]);
     END LOOP;
 
     relations := relations || ARRAY(

@@ -44,17 +44,17 @@ CREATE OR REPLACE FUNCTION cellshift.render_provisional_alternative(root oid, al
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     child_column pg_attribute := cellshift.find_column(root, alternative ->> 'column');
-    value text := '%' || array_position(column_names, child_column.attname::text) || '$s';
+    value text := '%' || array_position(column_names, child_column.attname::text)::text || '$s';
     applies text := value || ' IS NOT NULL';
     term jsonb;
     parent oid := cellshift.find_table(alternative ->> 'parent');
     bound jsonb := cellshift.bind_definition(parent);
-    parent_alias text := 'cellshift_parent_of_' || root;
+    parent_alias text := 'cellshift_parent_of_' || root::text;
     parent_column pg_attribute := cellshift.find_column(parent, coalesce(alternative ->> 'parent_column', cellshift.quote_name((cellshift.list_primary_columns(parent))[1])));
     lookup text;
 BEGIN
     FOR term IN SELECT jsonb_array_elements(alternative -> 'conditions') LOOP
-        applies := applies || ' AND COALESCE(%' || array_position(column_names, (cellshift.find_column(root, term ->> 'column')).attname::text)
+        applies := applies || ' AND COALESCE(%' || array_position(column_names, (cellshift.find_column(root, term ->> 'column')).attname::text)::text
             || cellshift.escape_format(format('$s::pg_catalog.text = ANY (%L), %s)', cellshift.get_array(term, 'values'), term ->> 'matches_null'));
     END LOOP;
     IF NOT alternative ? 'parent' THEN
@@ -103,7 +103,7 @@ BEGIN
         'ancestors', '[]'::jsonb, 'owner_foreign_keys', '[]'::jsonb, 'link_columns', '[]'::jsonb, 'link_enforced', '[]'::jsonb,
         'operands', ARRAY(SELECT jsonb_build_object('column', unnest(owner_columns || key_columns))),
         'templates', jsonb_build_object('owner', owner, 'usual_owner', owner,
-            'owner_columns', (SELECT format('ROW(%s)::pg_catalog.text', string_agg('%' || column_index || '$s', ', ')) FROM generate_subscripts(owner_columns, 1) AS column_index),
+            'owner_columns', (SELECT format('ROW(%s)::pg_catalog.text', string_agg('%' || column_index::text || '$s', ', ')) FROM generate_subscripts(owner_columns, 1) AS column_index),
             'key', (SELECT format('ARRAY[%s]::pg_catalog.text[]', string_agg(format('cellshift.format_value(%%%s$s) COLLATE pg_catalog."C"', cardinality(owner_columns) + key_index), ', '))
                     FROM generate_subscripts(key_columns, 1) AS key_index),
             'is_dangling', coalesce('(' || nullif(array_to_string(dangling_tests, ' OR '), '') || ')', 'false'),

@@ -10,7 +10,7 @@ CREATE OR REPLACE FUNCTION cellshift.rebind_restored_tables() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
     unbound oid[] := ARRAY(SELECT relation FROM cellshift.fenced_table
-        WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = ('cellshift_fence_' || relation)::name));
+        WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = ('cellshift_fence_' || relation::text)::name));
     old_oids oid[];
     new_oids oid[];
     mapping jsonb;
@@ -20,7 +20,7 @@ DECLARE
 BEGIN
     SELECT array_agg(old_oid), array_agg(new_oid), jsonb_object_agg(old_oid, new_oid) INTO old_oids, new_oids, mapping FROM (
         SELECT DISTINCT ON (old_oid) old_oid, tgrelid AS new_oid
-        FROM unnest(unbound) AS old_oid JOIN pg_trigger ON tgname = ('cellshift_fence_' || old_oid)::name AND tgparentid = 0
+        FROM unnest(unbound) AS old_oid JOIN pg_trigger ON tgname = ('cellshift_fence_' || old_oid::text)::name AND tgparentid = 0
         WHERE NOT EXISTS (SELECT FROM pg_trigger AS other WHERE other.tgrelid = pg_trigger.tgrelid AND other.oid <> pg_trigger.oid
             AND other.tgname ~ '^cellshift_fence_[0-9]+$')
     ) AS restored;
@@ -43,7 +43,7 @@ BEGIN
         IF fenced.relation = ANY (old_oids) THEN
             root := mapping ->> fenced.relation::text;
             PERFORM cellshift.drop_triggers(root,
-                ARRAY['cellshift_cascade_' || fenced.relation, '~cellshift_creator_' || fenced.relation, 'cellshift_fence_' || fenced.relation, 'cellshift_replica_' || fenced.relation]);
+                ARRAY['cellshift_cascade_' || fenced.relation::text, '~cellshift_creator_' || fenced.relation::text, 'cellshift_fence_' || fenced.relation::text, 'cellshift_replica_' || fenced.relation::text]);
             -- A restored table has no dropped columns, so the others have new numbers.
             fenced.column_numbers := ARRAY(
                 SELECT coalesce((SELECT attnum FROM pg_attribute WHERE attrelid = root AND attname = registered.name), registered.number)

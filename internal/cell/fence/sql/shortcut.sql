@@ -12,7 +12,7 @@ LANGUAGE sql STABLE AS $$
     SELECT attname, cellshift.quote_name(attname), format('%s.%I', typnamespace::regnamespace, typname),
         atttypid < 16384 AND attcollation IN (0, 'pg_catalog."default"'::regcollation),
         atttypid = ANY ('{int2, int4, int8, uuid, bool, date, timestamp, timestamptz, text, varchar}'::regtype[]) AND attcollation IN (0, 'pg_catalog."default"'::regcollation),
-        NOT attnotnull, 'old_column_' || attnum, 'new_column_' || attnum
+        NOT attnotnull, 'old_column_' || attnum::text, 'new_column_' || attnum::text
     FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
     WHERE attrelid = root AND attname::text = ANY (column_names) ORDER BY array_position(column_names, attname::text)
 $$;
@@ -41,8 +41,8 @@ BEGIN
             parameters := format('%s /* %s */', coalesce(parameters, ', OLD anyelement, NEW anyelement'), hashtext(image.type_name));
             arguments := ', OLD, NEW';
         ELSE
-            old_value := 'cellshift_old_' || image.ordinality;
-            new_value := 'cellshift_new_' || image.ordinality;
+            old_value := 'cellshift_old_' || image.ordinality::text;
+            new_value := 'cellshift_new_' || image.ordinality::text;
             parameters := format('%s, %s %s, %s %3$s', parameters, old_value, image.type_name, new_value);
             arguments := format('%s, %s, %s', arguments, image.old_argument, image.new_argument);
         END IF;
@@ -75,7 +75,7 @@ DECLARE
 BEGIN
     FOR step IN
         SELECT relation, cellshift.quote_name(key) AS key, cellshift.quote_name(owner_column) AS owner_column, step_index,
-            CASE step_index WHEN 1 THEN '$1' ELSE 'cellshift_value_' || step_index - 1 END AS value
+            CASE step_index WHEN 1 THEN '$1' ELSE 'cellshift_value_' || (step_index - 1)::text END AS value
         FROM ROWS FROM (jsonb_to_recordset(chain) AS (relation text, key text, owner_column text)) WITH ORDINALITY AS steps(relation, key, owner_column, step_index) ORDER BY step_index DESC
     LOOP
         IF step.step_index = step_count THEN
@@ -213,7 +213,7 @@ DECLARE
     constant_operand record;
 BEGIN
     -- With the constants as parameters, tables with equal key types share the function.
-    FOR constant_operand IN SELECT value, 'cellshift_constant_' || row_number() OVER () AS name FROM jsonb_array_elements(bound -> 'operands') WHERE value ? 'constant' LOOP
+    FOR constant_operand IN SELECT value, 'cellshift_constant_' || row_number() OVER ()::text AS name FROM jsonb_array_elements(bound -> 'operands') WHERE value ? 'constant' LOOP
         binding.parameters := format('%s, %s text', binding.parameters, constant_operand.name);
         binding.arguments := format('%s, %L', binding.arguments, constant_operand.value ->> 'constant');
         binding.images := binding.images || jsonb_build_object(constant_operand.value::text, constant_operand.name);

@@ -418,7 +418,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.warm_cutover_plans() RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-    tenant_key text := 'cellshift/' || gen_random_uuid();
+    tenant_key text := 'cellshift/' || gen_random_uuid()::text;
 BEGIN
     PERFORM cellshift.register_tenants(ARRAY[tenant_key], '{active}', '{1}', '{""}');
     UPDATE cellshift.ownership SET state = 'exporting', timeline = cellshift.get_timeline() WHERE tenant = tenant_key;

@@ -70,7 +70,7 @@ DECLARE
     snapshot_guard record := cellshift.create_snapshot_guard(root, bound, salt);
     -- A session in replica role fires another trigger. This is NULL if no foreign key, not even a deferrable one, can matter to the table's rule or to its children's.
     is_replica text := CASE WHEN bound ? 'root_links' OR bound -> 'ancestors' <> '[]' OR bound -> 'link_enforced' @> 'true' OR bound -> 'link_enforced' @> 'false'
-        THEN format('TG_NAME OPERATOR(pg_catalog.<>) %L::pg_catalog.name', 'cellshift_fence_' || root) END;
+        THEN format('TG_NAME OPERATOR(pg_catalog.<>) %L::pg_catalog.name', 'cellshift_fence_' || root::text) END;
     replica_branch text := E'\n        WHEN ' || is_replica || ' THEN cellshift.record_replica_write()';
 BEGIN
     defers_snapshot_guard := can_defer AND snapshot_guard.branch IS NOT NULL AND NOT bound ? 'can_fall_back';

@@ -33,9 +33,9 @@ CROSS JOIN LATERAL (
 ) AS member
 -- The bits of type are those of pg_trigger.tgtype: row 1, before 2, insert 4, delete 8, update 16, truncate 32.
 JOIN LATERAL (VALUES
-    ('cellshift_cascade_' || fenced.relation, 'O', 1 | cascades.events, 'mark_nested_change', NOT tree.is_shared AND cascades.events > 0),
-    ('cellshift_fence_' || fenced.relation, 'O', 29, 'fence_' || fenced.relation, true),
-    ('cellshift_replica_' || fenced.relation, 'R', 29, 'fence_' || fenced.relation, true),
+    ('cellshift_cascade_' || fenced.relation::text, 'O', 1 | cascades.events, 'mark_nested_change', NOT tree.is_shared AND cascades.events > 0),
+    ('cellshift_fence_' || fenced.relation::text, 'O', 29, 'fence_' || fenced.relation::text, true),
+    ('cellshift_replica_' || fenced.relation::text, 'R', 29, 'fence_' || fenced.relation::text, true),
     ('cellshift_truncate', 'A', 34, 'guard_truncate', (NOT tree.is_shared OR fenced.definition ? 'is_immutable') AND member.relkind = 'r')
 ) AS expected(name, mode, type, function_name, is_needed) ON expected.is_needed;
 
@@ -77,12 +77,12 @@ FROM cellshift.defective_trigger
 UNION ALL
 SELECT relation, 'its trigger function was changed, or its owner cannot execute it'
 FROM cellshift.fenced_table JOIN pg_class ON pg_class.oid = relation AND NOT relispartition
-LEFT JOIN pg_proc ON pg_proc.oid = to_regproc('cellshift.fence_' || relation)
+LEFT JOIN pg_proc ON pg_proc.oid = to_regproc('cellshift.fence_' || relation::text)
 WHERE (prosecdef AND sha256(convert_to(prosrc, 'SQL_ASCII')) = source_digest AND has_function_privilege(relowner, pg_proc.oid, 'EXECUTE')
     AND cellshift.list_called_functions(prosrc) <@ ARRAY(SELECT name FROM cellshift.generated_function WHERE is_intact)) IS NOT TRUE
 UNION ALL
 SELECT relation, 'its trigger function requires BYPASSRLS, which the role has lost'
-FROM cellshift.fenced_table JOIN pg_class ON pg_class.oid = relation AND NOT relispartition JOIN pg_proc ON pg_proc.oid = to_regproc('cellshift.fence_' || relation)
+FROM cellshift.fenced_table JOIN pg_class ON pg_class.oid = relation AND NOT relispartition JOIN pg_proc ON pg_proc.oid = to_regproc('cellshift.fence_' || relation::text)
 WHERE NOT (SELECT cellshift.bypasses_row_security()) AND ancestors <> '{}' AND strpos(prosrc, 'cellshift.guard_hidden_parent_') = 0;
 
 -- The catalog's statistics are outdated right after an installation, and a sequential scan
@@ -154,7 +154,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.create_trigger_function(root oid) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-    function_name text := 'cellshift.fence_' || root;
+    function_name text := 'cellshift.fence_' || root::text;
     bound jsonb := cellshift.bind_definition(root);
     fenced cellshift.fenced_table := (SELECT fenced_table FROM cellshift.fenced_table WHERE relation = root);
     source text := cellshift.create_trigger_source(fenced, bound);
@@ -247,7 +247,7 @@ BEGIN
         SELECT oid FROM pg_proc WHERE pronamespace = 'cellshift'::regnamespace AND proname ~ '^fence_[0-9]+$'
             AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = pg_proc.oid)
     LOOP
-        PERFORM cellshift.execute_ddl('DROP FUNCTION ' || unused);
+        PERFORM cellshift.execute_ddl('DROP FUNCTION ' || unused::text);
     END LOOP;
     PERFORM cellshift.drop_unused_functions();
 END $$;

@@ -34,7 +34,7 @@ BEGIN
             operands := operands || operand.description;
             FOR field, template IN SELECT * FROM jsonb_each_text(templates) LOOP
                 templates := templates || jsonb_build_object(field, replace(template, operand.prefix || replace(operand.sql, '%', '%%') || operand.suffix,
-                    operand.prefix || '%' || jsonb_array_length(operands) || '$s' || operand.suffix));
+                    operand.prefix || '%' || jsonb_array_length(operands)::text || '$s' || operand.suffix));
             END LOOP;
         END LOOP;
         UPDATE cellshift.fenced_table SET definition = definition - ARRAY(SELECT jsonb_object_keys(templates)) - 'usual_owner' - 'has_qualified_owner'
