@@ -101,7 +101,7 @@ func (link *ParentLink) GetSkippedPredicate(alias string) string {
 func (link *ParentLink) HasUniqueParent() bool { return link.parentIsUnique }
 
 // GetContestedPredicate is true for a parent row of tenant whose key another import has recorded, or another tenant's row has.
-func (link *ParentLink) GetContestedPredicate(parentAlias string, tenant domain.TenantKey) string {
+func (link *ParentLink) GetContestedPredicate(parentAlias string, tenant domain.TenantKey, isOlder OlderRowPredicate) string {
 	const otherAlias = "cellshift_other"
 	key := pg.QuoteLiteral(tenant)
 	// The first term is evaluated once, and usually saves the scan.
@@ -113,9 +113,9 @@ func (link *ParentLink) GetContestedPredicate(parentAlias string, tenant domain.
 	}
 	sameKey := *link
 	sameKey.Column = link.ParentColumn
-	return joinOr(isRecorded, pg.FormatSQL("EXISTS (SELECT FROM @table@ AS @alias@ WHERE @has_same_key@ AND NOT @alias@.xmin = pg_current_xact_id()::xid AND @is_imported@ IS NOT TRUE OFFSET 0)", pg.Operands{
+	return joinOr(isRecorded, pg.FormatSQL("EXISTS (SELECT FROM @table@ AS @alias@ WHERE @has_same_key@ AND @is_older@ AND @is_imported@ IS NOT TRUE OFFSET 0)", pg.Operands{
 		"table": link.Parent.GetRelation(), "alias": otherAlias, "has_same_key": sameKey.GetJoinCondition(parentAlias, otherAlias),
-		"is_imported": "(" + link.Parent.GetImportedPredicate(otherAlias, tenant) + ")",
+		"is_older": isOlder(link.Parent, otherAlias), "is_imported": "(" + link.Parent.GetImportedPredicate(otherAlias, tenant) + ")",
 	}))
 }
 

@@ -36,6 +36,7 @@ func (side Side) getSavedRowsSQL() string {
 }
 
 // getDiscardUnchangedSQL returns a statement, or "", that deletes the images of the adopted rows which the transaction has only replaced with equal ones.
+// An older image whose xmin has wrapped around is deleted only while it equals its row, and the next change saves it again.
 func (side Side) getDiscardUnchangedSQL() string {
 	if !side.canAdoptRows() {
 		return ""

@@ -51,6 +51,11 @@ func (claimed claims) addKeys(parent *Table, column tenancy.Column, array []byte
 	}
 }
 
+// listChildLinks returns the links by which children name column.
+func (side Side) listChildLinks(column tenancy.Column) []*tenancy.ParentLink {
+	return slices.DeleteFunc(slices.Clone(side.Children), func(link *tenancy.ParentLink) bool { return link.ParentColumn.Name != column.Name })
+}
+
 // getInsertedKeyScripts returns listing, which adds the keys of the parents that the transaction has inserted, other
 // than replacements, and checks, which fails if such a key is in use although no constraint has said so.
 func (claimed claims) getInsertedKeyScripts(items []item) (listing, checks checkScript) {
@@ -58,8 +63,8 @@ func (claimed claims) getInsertedKeyScripts(items []item) (listing, checks check
 		side := item.table.Target
 		for _, column := range side.getParentColumns() {
 			insertedSQL := side.getFromSQL(item.getInsertedPredicate())
-			links := slices.DeleteFunc(slices.Clone(side.Children), func(link *tenancy.ParentLink) bool { return link.ParentColumn.Name != column.Name })
-			checks.addStatement(fmt.Sprintf("SELECT min(%s::text) %s AND %s HAVING count(*) > 0", qualifyColumn(column), insertedSQL, links[0].GetContestedPredicate(Alias, side.Tenant)),
+			links := side.listChildLinks(column)
+			checks.addStatement(fmt.Sprintf("SELECT min(%s::text) %s AND %s HAVING count(*) > 0", qualifyColumn(column), insertedSQL, links[0].GetContestedPredicate(Alias, side.Tenant, newOlderRowPredicate(items))),
 				func(row [][]byte) error { return newParentCollisionError(item.table, links[0], row[0]) })
 			if slices.ContainsFunc(links, item.table.canAdoptChildren) {
 				listing.addStatement(fmt.Sprintf("SELECT array_agg(%s::text) %s AND %s", qualifyColumn(column), insertedSQL, links[0].GetUnrecordedPredicate(Alias, side.Tenant)),
@@ -92,7 +97,7 @@ func (applier *Applier) getAdoptionScript(ctx context.Context, source, target *p
 			locks.addStatement(child.Target.getReserveSQL(link, keysSQL), nil)
 		}
 		adoptedSQL := child.Target.getFromSQL(link.GetKeysCondition(Alias, fmt.Sprintf("(%s)::%s[]", keysSQL, link.ParentColumn.GetBaseType())) +
-			" AND " + link.GetAdoptedPredicate(Alias, child.Target.Tenant))
+			" AND " + link.GetAdoptedPredicate(Alias, child.Target.Tenant, newOlderRowPredicate(transfer.items)))
 		// One snapshot serves both parts, since a key is pruned as soon as its last child has committed.
 		checks.addStatement(fmt.Sprintf(`SELECT * FROM (SELECT count(*), (SELECT count(*) FROM unnest(%s) k(key) JOIN cellshift.released_key r ON %s
 			WHERE EXISTS (SELECT FROM cellshift.released_key)) %s) found(adopted_count, released_count) WHERE adopted_count > 0 OR released_count > 0`,

@@ -55,6 +55,7 @@ func (applier *Applier) requestAssignments(ctx context.Context, source *pgx.Conn
 // getAssignmentScript assigns the shared rows that the target's transaction has inserted to the tenant.
 // The script fails if that would give the tenant another row, or a reference from another tenant.
 func getAssignmentScript(items []item) (script checkScript) {
+	isOlder := newOlderRowPredicate(items)
 	for _, item := range items {
 		table, side := item.table, item.table.Target
 		if !side.IsAssigned {
@@ -67,14 +68,12 @@ func getAssignmentScript(items []item) (script checkScript) {
 			})
 		}
 		if !side.KeyIsUnique {
-			addCheck(fmt.Sprintf("EXISTS (SELECT FROM %s o WHERE %s AND NOT o.xmin = pg_current_xact_id()::xid)", side.GetRelation(), side.GetAssignmentKeyMatch("o", side.GetAssignmentKey(Alias))),
+			addCheck(fmt.Sprintf("EXISTS (SELECT FROM %s o WHERE %s AND %s)", side.GetRelation(), side.GetAssignmentKeyMatch("o", side.GetAssignmentKey(Alias)), isOlder(side.Table, "o")),
 				"collision in shared table %s, which has no unique key: the target has another row with the values %s")
 		}
-		for _, reference := range tenancy.ListAssigningReferences(side.ReferencedBy) {
-			if key := reference.ForeignKey; (key == nil || !key.Validated || table.mayHaveOrphans) && reference.Link == nil {
-				addCheck(side.getOtherReferrerPredicate(reference, "NOT r.xmin = pg_current_xact_id()::xid"),
-					"dangling reference: a row of "+strings.ReplaceAll(reference.Child.Name.String(), "%", "%%")+" on the target names the missing row of %s with the key %s, which the tenant uses")
-			}
+		for _, reference := range table.listUnenforcedReferences() {
+			addCheck(side.getOtherReferrerPredicate(reference, isOlder(reference.Child, "r")),
+				"dangling reference: a row of "+strings.ReplaceAll(reference.Child.Name.String(), "%", "%%")+" on the target names the missing row of %s with the key %s, which the tenant uses")
 		}
 		script.addStatement(side.GetRecordCreatorSQL(side.Tenant, Alias, side.getFromSQL(item.getInsertedPredicate())), nil)
 		script.addStatement(side.getAssignSQL(newSQL, "false"), nil)
@@ -82,10 +81,25 @@ func getAssignmentScript(items []item) (script checkScript) {
 	return script
 }
 
+// listUnenforcedReferences returns the assigning references, other than parent links, by which a target row can name a missing row of the table.
+func (table *Table) listUnenforcedReferences() (references []*tenancy.Reference) {
+	for _, reference := range tenancy.ListAssigningReferences(table.Target.ReferencedBy) {
+		if table.isUnenforced(reference) && reference.Link == nil {
+			references = append(references, reference)
+		}
+	}
+	return references
+}
+
+// isUnenforced reports whether no foreign key of the target guarantees that reference names a row.
+func (table *Table) isUnenforced(reference *tenancy.Reference) bool {
+	return reference.ForeignKey == nil || !reference.ForeignKey.Validated || table.mayHaveOrphans
+}
+
 // getAssignSQL returns a statement that assigns the rows of fromSQL to the tenant. An older assignment of such a key has no row.
 func (side Side) getAssignSQL(fromSQL, isAdopted string) string {
-	return fmt.Sprintf(`INSERT INTO cellshift.row_assignment (relation, key, tenant, is_adopted) SELECT DISTINCT %s, %s, %s, %s %s
-		ON CONFLICT (relation, key) DO UPDATE SET tenant = excluded.tenant, is_adopted = excluded.is_adopted`,
+	return fmt.Sprintf(`INSERT INTO cellshift.row_assignment (relation, key, tenant, is_adopted, transaction_id) SELECT DISTINCT %s, %s, %s, %s, pg_current_xact_id() %s
+		ON CONFLICT (relation, key) DO UPDATE SET tenant = excluded.tenant, is_adopted = excluded.is_adopted, transaction_id = excluded.transaction_id`,
 		side.GetAssignmentRelation(), side.GetAssignmentKey(Alias), pg.QuoteLiteral(side.Tenant), isAdopted, fromSQL)
 }
 

@@ -171,7 +171,8 @@ func (table *Table) recheckDeferrableIndexes(ctx context.Context, target *pgx.Co
 		if err != nil {
 			return err
 		}
-		conflicts.fromSQL += " AND NOT " + Alias + ".xmin = pg_current_xact_id()::xid"
+		// A row that is old enough to have this transaction's ID was visible to the caller's check before the write.
+		conflicts.fromSQL += " AND NOT " + getXminPredicate(Alias)
 		if err := table.checkCollision(ctx, target, index, conflicts); err != nil {
 			return err
 		}

@@ -132,6 +132,9 @@ func (applier *Applier) getTargetScript(transfer transfer) string {
 		script.WriteString("BEGIN;" + fence.GetLeaseCheckSQL(applier.Lease) + ";SET LOCAL synchronous_commit = off;")
 	}
 	script.WriteString(transfer.prologue)
+	if !transfer.isTrial {
+		script.WriteString(getUnusedIDAssertionSQL(transfer.items))
+	}
 	for index, item := range transfer.items {
 		target := item.table.Target
 		if transfer.evicts {

@@ -96,18 +96,6 @@ func (item item) getSourceSQL() string {
 	return item.table.Source.GetRangeSQL(item.keyRange)
 }
 
-// getInsertedPredicate is true for the item's target rows that the current transaction has written.
-func (item item) getInsertedPredicate() string {
-	side := item.table.Target
-	selection := item.keyRange.GetPredicate(side, Alias)
-	if item.keys != nil {
-		selection = side.getKeyPredicate(side.Key, item.keys)
-	} else if item.keyRange.Pages != nil || item.spilled != nil {
-		selection = side.getKeyPredicate(side.Key, item.loadedKeys)
-	}
-	return selection + " AND " + Alias + ".xmin = pg_current_xact_id()::xid"
-}
-
 // mayRemoveReferencedValue reports whether a foreign key can name a value that the item has deleted and not inserted again, given
 // the number of rows that the source has sent. That is impossible if every key had a row, and only keys are referenced.
 func (item item) mayRemoveReferencedValue(rowCount int64) bool {
@@ -173,12 +161,20 @@ func (applier *Applier) runTransfer(ctx context.Context, transfer transfer) erro
 	if slices.ContainsFunc(transfer.items, func(item item) bool { return len(item.table.Target.Parents)+len(item.table.Target.Children) > 0 }) {
 		defer applier.mayHaveRemovedEdges.Store(true)
 	}
+	skippedIDCount := 1
 	for {
 		err := applier.useConnections(ctx, func(source, target *pgx.Conn) error {
 			return applier.runTransferOn(ctx, transfer, source, target)
 		})
 		if fence.IsFailedCheck(err) && transfer.reportCommit != nil {
 			transfer.reportCommit = nil
+			continue
+		}
+		if fence.IsFailedCheck(err) { // The check is that of getUnusedIDAssertionSQL.
+			if err := applier.skipTransactionIDs(ctx, skippedIDCount); err != nil {
+				return err
+			}
+			skippedIDCount = min(2*skippedIDCount, maxSkippedTransactionIDs)
 			continue
 		}
 		if IsDataError(err) {
@@ -288,7 +284,7 @@ func (side Side) GetDeleteSQL(fromSQL, resultSQL string) string {
 		fmt.Fprintf(&statement, ", detached_%d AS (%s)", index, side.getDetachSQL(column.Name, "SELECT "+column.Quote()+"::text FROM deleted", fence.GetDeletedClaimValuesSQL))
 	}
 	if side.canAdoptRows() { // The adopting transaction replaces a row only with one that it stands for.
-		fmt.Fprintf(&statement, ", adopted AS (%s)", side.GetSaveAdoptedSQL("deleted", "NOT a.xmin = pg_current_xact_id()::xid"))
+		fmt.Fprintf(&statement, ", adopted AS (%s)", side.GetSaveAdoptedSQL("deleted", tenancy.GetOlderRecordPredicate("a")))
 	}
 	saveSQL = cmp.Or(saveSQL, "true")
 	if resultSQL == "" {
