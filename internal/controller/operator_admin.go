@@ -141,6 +141,10 @@ func (s operatorService) Backup(ctx context.Context, request *cellshiftv1.Backup
 		if err != nil {
 			return err
 		}
+		// A scheduled backup that precedes a restore must not replace the file that the restore needs.
+		if len(backup.GetCells()) == 0 {
+			return authority.NewError(authority.ErrInvalidState, "the authority has no cells, so there is nothing to back up; if it has lost its data, run `cellshift restore`")
+		}
 		file, err := authority.EncodeBackup(backup, s.config.getBackupKey())
 		if err != nil {
 			return err

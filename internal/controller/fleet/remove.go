@@ -137,7 +137,8 @@ func (a *Admin) checkRemovable(ctx context.Context, name string, access *authori
 				return err
 			}
 			// The cell's role cannot see which file a setting is from.
-			return cmp.Or(checkNoCopies(ctx, s), useSuperuser(ctx, name, access, func(admin session) error { return checkNotPrepared(ctx, admin) }))
+			return cmp.Or(checkNoCopies(ctx, s), checkNoPreservedRows(ctx, s),
+				useSuperuser(ctx, name, access, func(admin session) error { return checkNotPrepared(ctx, admin) }))
 		})
 	}
 	switch {
