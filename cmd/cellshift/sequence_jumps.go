@@ -30,13 +30,19 @@ func printSequenceJumps(cmd *cobra.Command, client operatorClient, request *cell
 			return []string{jump.GetCell(), jump.GetSequence(), textformat.FormatCount(jump.GetFromValue()), textformat.FormatCount(jump.GetToValue())}
 		})
 	}
+	// The only problem of a cell's plan is that it was not made.
+	isPlanned := request.GetCell() == nil || len(response.GetProblems()) == 0
 	if isDryRun {
 		return printResponse(cmd, response, func(out io.Writer) {
-			writeJumps(out)
+			if isPlanned {
+				writeJumps(out)
+			}
 			writeProblems(out, response.GetProblems())
 		})
 	}
-	writeProblems(cmd.ErrOrStderr(), response.GetProblems())
+	if isPlanned {
+		writeProblems(cmd.ErrOrStderr(), response.GetProblems())
+	}
 	if len(response.GetJumps()) > 0 {
 		writeJumps(cmd.ErrOrStderr())
 	}

@@ -24,6 +24,10 @@ import (
 const (
 	maxAuditTextBytes      = 2048
 	defaultAuditEventCount = 100
+	// auditResultTimeout bounds the delay of a response whose call has ended the quorum.
+	auditResultTimeout = 2 * time.Second
+	// unfinishedCallError is the error of an event until its call has returned.
+	unfinishedCallError = "outcome unknown: the call is still running, or its result was not recorded"
 )
 
 // interceptOperator brings the mirror up to date, so that an operator reads their own
@@ -38,10 +42,12 @@ func (c *controller) interceptOperator(next connect.UnaryFunc) connect.UnaryFunc
 			}
 			return err
 		}
-		if isReadOnly(procedure) || strings.HasPrefix(path.Base(procedure), "Plan") {
+		message, _ := request.Any().(proto.Message)
+		// The plan for a new cell creates a role for its checks.
+		jumpPlan, _ := message.(*cellshiftv1.PlanSequenceJumpsRequest)
+		if (isReadOnly(procedure) || strings.HasPrefix(path.Base(procedure), "Plan")) && jumpPlan.GetCell() == nil {
 			err = call()
 		} else {
-			message, _ := request.Any().(proto.Message)
 			err = c.auditCall(ctx, procedure, message, call)
 		}
 		return response, err
@@ -51,17 +57,21 @@ func (c *controller) interceptOperator(next connect.UnaryFunc) connect.UnaryFunc
 // auditCall stores the event before call runs, so that a crash cannot hide an action.
 func (c *controller) auditCall(ctx context.Context, procedure string, request proto.Message, call func() error) error {
 	key := authority.NewTimeKey(time.Now(), authority.NewID())
-	event := &cellshiftv1.AuditEvent{Time: timestamppb.Now(), Actor: getCaller(ctx).description, Action: path.Base(procedure), Request: formatRequest(request)}
+	event := &cellshiftv1.AuditEvent{Time: timestamppb.Now(), Actor: getCaller(ctx).description, Action: path.Base(procedure), Request: formatRequest(request),
+		Error: unfinishedCallError}
 	err := c.store.AuditEvents.Put(ctx, key, event)
 	// A backup precedes the repair of a full etcd. It changes nothing, and the log below records it.
 	if err != nil && (procedure != cellshiftv1connect.OperatorServiceBackupProcedure || !errors.Is(err, rpctypes.ErrNoSpace)) {
 		return err
 	}
 	err = call()
+	event.Error = ""
 	if err != nil {
 		event.Error = truncateText(err.Error())
-		_ = c.store.AuditEvents.Put(context.WithoutCancel(ctx), key, event) // The log below has the error too.
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditResultTimeout)
+	defer cancel()
+	_ = c.store.AuditEvents.Put(ctx, key, event) // The log below has the result too.
 	slog.Info("operator action", "action", event.GetAction(), "actor", event.GetActor(), "request", event.GetRequest(), "error", event.GetError())
 	return err
 }
@@ -71,6 +81,8 @@ func formatRequest(request proto.Message) string {
 	switch typed := request.(type) {
 	case *cellshiftv1.AddCellRequest:
 		request = &cellshiftv1.AddCellRequest{Name: typed.GetName(), FinishRecovery: typed.GetFinishRecovery()}
+	case *cellshiftv1.PlanSequenceJumpsRequest:
+		return formatRequest(typed.GetCell())
 	case *cellshiftv1.ProvisionCellRequest:
 		request = &cellshiftv1.ProvisionCellRequest{Name: typed.GetName(), Template: typed.GetTemplate()}
 	case *cellshiftv1.RestoreRequest, *cellshiftv1.ApplyTenancyRequest:

@@ -2,8 +2,10 @@ package controller
 
 import (
 	"context"
+	"errors"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/controller/fleet"
 	"github.com/cellshift/cellshift/internal/feature/idrange"
 	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
@@ -12,6 +14,9 @@ func (s operatorService) PlanSequenceJumps(ctx context.Context, request *cellshi
 	var jumps []idrange.Jump
 	if cell := request.GetCell(); cell != nil {
 		jumps, err = s.fleet.Admin.PlanCellJumps(ctx, cell)
+		if errors.Is(err, fleet.ErrPlanNeedsRole) {
+			return &cellshiftv1.PlanSequenceJumpsResponse{Problems: []*cellshiftv1.Problem{{Check: "sequences", Description: err.Error()}}}, nil
+		}
 	} else {
 		jumps, err = s.fleet.Admin.PlanTenancyJumps(ctx, request.GetTenancyFile())
 	}

@@ -62,6 +62,7 @@ func (c *Connector) readUniqueIdentity(ctx context.Context, s session) (database
 		isSameID := registered.physicalID == identity.physicalID
 		switch {
 		case name == s.name && errors.Is(err, ErrUnreachable):
+		case name == s.name && err != nil && s.needsRole(): // The check is repeated once the cell's role has been repaired.
 		case err != nil:
 			return identity, fmt.Errorf("compare the database with a cell of which it may be a copy: %w", err)
 		case name == s.name && (!isSameID || registered.serverStartTime != identity.serverStartTime):
@@ -72,6 +73,27 @@ func (c *Connector) readUniqueIdentity(ctx context.Context, s session) (database
 		}
 	}
 	return identity, nil
+}
+
+// checkNewCellIdentity fails unless admin's database can be the cell admin.name, whose record it returns, or nil. It writes nothing.
+// It must precede cellrole.Install, which changes the database's roles and sends a stored password to its servers.
+func (c *Connector) checkNewCellIdentity(ctx context.Context, admin session) (*authorityv1.Cell, error) {
+	if err := c.store.Synchronize(ctx); err != nil {
+		return nil, err
+	}
+	identity, err := c.readUniqueIdentity(ctx, admin)
+	if err != nil {
+		return nil, err
+	}
+	record := c.store.Cells.Get(admin.name)
+	if record != nil && !identity.matchesCell(admin.name, record.GetIdentity()) {
+		return nil, newOtherDatabaseError(admin.name)
+	}
+	return record, nil
+}
+
+func newOtherDatabaseError(name string) error {
+	return authority.NewError(authority.ErrInvalidState, "cell %s is already registered, with another database", name)
 }
 
 // pg_restore creates constraints after it has loaded the rows, publications after the triggers, and event triggers after all other definitions and grants.

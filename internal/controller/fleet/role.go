@@ -104,28 +104,24 @@ func checkFenceOwner(ctx context.Context, s session) error {
 	return nil
 }
 
-// findDatabaseRecord returns the record whose password a `cell add` of admin's database must keep, or nil.
-// That can be another cell's: the database may be registered already, which only a session of the role can verify.
+// findDatabaseRecord returns the record whose password a `cell add` of admin's database must keep, or nil. It fails unless the database can
+// be the cell admin.name. The password is sent to every host of dsn, so another cell's record counts only if it has all of those hosts.
 func (c *Connector) findDatabaseRecord(ctx context.Context, admin session, dsn domain.DSN) (*authorityv1.Cell, error) {
-	var physicalID string
-	if err := admin.QueryRow(ctx, identitySQL).Scan(&physicalID, nil); err != nil {
-		return nil, fmt.Errorf("read the database's identity: %w", err)
+	if named, err := c.checkNewCellIdentity(ctx, admin); err != nil || named != nil {
+		return named, err
 	}
 	address, err := readAddress(ctx, admin, dsn)
-	if err := errors.Join(err, c.store.Synchronize(ctx)); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	isMatch := func(record *authorityv1.Cell) bool {
-		return record.GetIdentity() == physicalID || record.GetAddress().GetDatabase() == address.GetDatabase() &&
-			slices.ContainsFunc(record.GetAddress().GetHosts(), func(host string) bool { return slices.Contains(address.GetHosts(), host) })
-	}
-	named := c.store.Cells.Get(admin.name)
 	for _, entry := range c.store.Cells.List() {
-		if isMatch(entry.Value) && !isMatch(named) {
+		registered := entry.Value.GetAddress()
+		if registered.GetDatabase() == address.GetDatabase() &&
+			!slices.ContainsFunc(address.GetHosts(), func(host string) bool { return !slices.Contains(registered.GetHosts(), host) }) {
 			return entry.Value, nil
 		}
 	}
-	return named, nil
+	return nil, nil
 }
 
 // installRole creates or repairs the role of a registered cell. admin is a superuser's session that holds the installation lock.

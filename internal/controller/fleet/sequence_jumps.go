@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -9,20 +10,47 @@ import (
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
+	"github.com/cellshift/cellshift/internal/cell/cellrole"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/feature/idrange"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // errPlanComplete makes openNewCell drop the role that it has created for a plan.
 var errPlanComplete = errors.New("the plan is complete")
 
+// ErrPlanNeedsRole means that a plan would have to change the role that owns a database's fence.
+var ErrPlanNeedsRole = errors.New("the database has a fence already, and a dry run does not change the role that owns it, so its tables and sequences were not checked")
+
+// checkPlanKeepsFence returns ErrPlanNeedsRole if useNewCell would give an existing fence to the cell's role, or change that role's password.
+// It leaves an invalid request to useNewCell.
+func (c *Connector) checkPlanKeepsFence(ctx context.Context, name string, dsn domain.DSN) error {
+	if isValid := checkCellName(name) == nil && pg.CheckDSN(dsn) == nil; !isValid {
+		return nil
+	}
+	admin, err := openSession(ctx, name, dsn)
+	if err != nil {
+		return err
+	}
+	defer pg.Close(admin.Conn)
+	if isInstalled, err := hasFenceSchema(ctx, admin); err != nil || !isInstalled || !cellrole.IsSuperuser(admin.Conn) {
+		return err
+	}
+	_, err = c.checkNewCellIdentity(ctx, admin)
+	return cmp.Or(err, ErrPlanNeedsRole)
+}
+
 // PlanCellJumps returns the jumps that AddCell would make. A ready cell has its shares already.
+// Its only write is a role for a database without a fence, which it drops again.
 func (a *Admin) PlanCellJumps(ctx context.Context, request *cellshiftv1.AddCellRequest) (jumps []idrange.Jump, err error) {
 	name := request.GetName()
 	if a.store.Cells.Get(name).GetState() == authorityv1.CellState_CELL_STATE_READY {
 		return nil, nil
+	}
+	if err := a.cells.checkPlanKeepsFence(ctx, name, domain.DSN(request.GetDsn())); err != nil {
+		return nil, err
 	}
 	err = a.useNewCell(ctx, request, false, func(checked checkedCell) (err error) {
 		if _, err := a.cells.readUniqueIdentity(ctx, checked.session); err != nil {
@@ -31,7 +59,7 @@ func (a *Admin) PlanCellJumps(ctx context.Context, request *cellshiftv1.AddCellR
 		cells := a.cells.listDSNs()
 		cells[domain.CellName(name)] = GetSessionDSN(checked.access)
 		jumps, err = idrange.PlanJumps(ctx, authority.IDAllocationStore{Store: a.store}, []domain.CellName{domain.CellName(name)}, cells, checked.schema)
-		if err != nil || a.store.Cells.Get(name) != nil {
+		if err != nil || a.store.Cells.Get(name).GetRoleDsn() != "" {
 			return err // The role of a recorded cell must stay.
 		}
 		return errPlanComplete
