@@ -61,6 +61,7 @@ type foreignKeyRecord struct {
 	Name, OnDelete             string
 	Columns, ReferencedColumns []string
 	Deferrable, Validated      bool
+	IsUnenforced               bool
 }
 
 var referentialActions = map[string]ReferentialAction{
@@ -229,6 +230,7 @@ func (relation *relation) addForeignKey(record foreignKeyRecord, referenced *rel
 		ReferencedColumns: referenced.getColumnsByName(record.ReferencedColumns),
 		Deferrable:        record.Deferrable,
 		Validated:         record.Validated,
+		IsUnenforced:      record.IsUnenforced,
 		OnDelete:          referentialActions[record.OnDelete],
 	})
 }

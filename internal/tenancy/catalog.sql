@@ -101,7 +101,8 @@ SELECT document, set_config('search_path', previous_path, true) FROM (
                 SELECT c.conrelid::int8 AS relation, c.conname AS name, c.confrelid::int8 AS referenced,
                     ARRAY(SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = c.conrelid AND attnum = k) FROM unnest(c.conkey) k) AS columns,
                     ARRAY(SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = c.confrelid AND attnum = k) FROM unnest(c.confkey) k) AS referencedcolumns,
-                    c.condeferrable AS deferrable, c.convalidated AS validated, c.confdeltype AS ondelete
+                    c.condeferrable AS deferrable, c.convalidated AS validated, c.confdeltype AS ondelete,
+                    NOT c.convalidated AND to_jsonb(c) ->> 'conenforced' = 'false' AS isunenforced
                 FROM pg_catalog.pg_constraint c WHERE c.contype = 'f' AND c.conparentid = 0 ORDER BY c.conname
             ) f
         )

@@ -20,7 +20,9 @@ func (binder *binder) bindReferences() {
 	for _, child := range binder.catalog.relations {
 		for _, key := range child.listForeignKeys() {
 			reference := child.findOrAddReference(binder.catalog.byName[key.Referenced.Name], key.Columns, key.ReferencedColumns, nil)
-			if reference.ForeignKey == nil || key.Validated && !reference.ForeignKey.Validated {
+			if key.IsUnenforced {
+				reference.IsDeclared = true
+			} else if reference.ForeignKey == nil || key.Validated && !reference.ForeignKey.Validated {
 				reference.ForeignKey = &key
 			}
 		}

@@ -16,13 +16,16 @@ type partitionKey struct {
 }
 
 func (relation *relation) addPartitionKey(record foreignKeyRecord, referenced *relation) {
-	key := ForeignKey{Name: record.Name, Columns: relation.getColumnsByName(record.Columns), Referenced: referenced.Table, ReferencedColumns: referenced.getColumnsByName(record.ReferencedColumns)}
+	key := ForeignKey{Name: record.Name, Columns: relation.getColumnsByName(record.Columns), Referenced: referenced.Table, ReferencedColumns: referenced.getColumnsByName(record.ReferencedColumns),
+		IsUnenforced: record.IsUnenforced}
 	index := slices.IndexFunc(relation.partitionKeys, func(other partitionKey) bool {
 		return other.Referenced == key.Referenced && slices.Equal(other.Columns, key.Columns) && slices.Equal(other.ReferencedColumns, key.ReferencedColumns)
 	})
 	if index < 0 {
 		index, relation.partitionKeys = len(relation.partitionKeys), append(relation.partitionKeys, partitionKey{ForeignKey: key})
 	}
+	// One partition that enforces the key can refuse a deletion.
+	relation.partitionKeys[index].IsUnenforced = relation.partitionKeys[index].IsUnenforced && record.IsUnenforced
 	if slices.Contains(relation.leaves, record.Relation) {
 		relation.partitionKeys[index].leaves = sliceutil.AppendDistinct(relation.partitionKeys[index].leaves, record.Relation)
 	}

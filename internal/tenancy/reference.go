@@ -17,7 +17,7 @@ type Reference struct {
 	ForeignKey *ForeignKey
 	// Link is the parent rule behind the reference, or nil.
 	Link *ParentLink
-	// IsDeclared is true if `references` has an entry for it.
+	// IsDeclared is true if `references` has an entry for it, or its foreign key is NOT ENFORCED.
 	IsDeclared bool
 	// ComparedColumns must be equal on both cells in a referenced row that does not move.
 	// They are all of Parent's columns, unless the entry has `compare`.

@@ -244,6 +244,8 @@ type ForeignKey struct {
 	ReferencedColumns     []Column
 	Deferrable, Validated bool
 	OnDelete              ReferentialAction
+	// IsUnenforced is true for NOT ENFORCED. Such a key has no triggers, so its Reference is a declared one.
+	IsUnenforced bool
 }
 
 // UniqueIndex is a unique index or an exclusion constraint.
