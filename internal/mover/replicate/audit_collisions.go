@@ -27,5 +27,12 @@ func (auditor *auditor) finishAuditWithoutRounds(ctx context.Context) error {
 	if err := auditor.preserveDifferingRows(ctx); err != nil {
 		return err
 	}
-	return auditor.reportCopyAudit(ctx)
+	result, err := auditor.copyAudit.ReadResult(ctx)
+	if err != nil {
+		return err
+	}
+	// The comparison has read only the old copy's rows, and that copy lacks at least the row that has collided.
+	result.ExplainedCount = max(result.GetExplainedCount(), 1)
+	result.Differences = append(result.Differences, "a row of the owner collides on the old cell; the keys that exist only on the owner were not listed")
+	return auditor.reportAuditResult(ctx, result)
 }

@@ -139,11 +139,15 @@ func (auditor *auditor) reportCopyAudit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return auditor.reportAuditResult(ctx, result)
+}
+
+func (auditor *auditor) reportAuditResult(ctx context.Context, result *cellshiftv1.CopyAudit) error {
 	if result.GetUnexplainedCount() > 0 {
 		auditor.Logger.Error("the old copy differs from the owner", "keys", result.GetUnexplainedCount(), "first", result.GetDifferences()[0])
 	}
 	failpoint.Reach("audit/before-finish")
-	_, err = auditor.Authority.FinishCopyAudit(ctx, &cellshiftv1.FinishCopyAuditRequest{Lease: auditor.JobLease, Result: result})
+	_, err := auditor.Authority.FinishCopyAudit(ctx, &cellshiftv1.FinishCopyAuditRequest{Lease: auditor.JobLease, Result: result})
 	return err
 }
 
