@@ -563,7 +563,7 @@ These passages supplement [coexistence.md](../docs/coexistence.md).
 | `PGHOST`, `PGPORT`, `PGDATABASE` and `PGOPTIONS` | The cell, and the setting `cellshift.migration`, which admits writes to fenced copies until step 3. A [guarded role](../docs/roles.md#what-a-guarded-session-can-do) also gets `role=none`. |
 | or `DATABASE_URL`, if you have set it | Your URL with the same four values. One that starts with `postgresql+`, as SQLAlchemy's do, gets no `options` unless it has them. |
 
-A router refuses the command's connections, unless they name a cell. So give Django `HOST`, `PORT` and `NAME` from these variables while `CELLSHIFT_CELL` is set.
+A router refuses the command's connections, unless they name the cell that is being migrated. So give Django `HOST`, `PORT` and `NAME` from these variables while `CELLSHIFT_CELL` is set.
 
 A run fails if another one, or `--end`, starts before it has finished.
 

@@ -924,9 +924,9 @@ and keep the deletions of referenced rows for 30 days. Those have the row's valu
 
 ### Migrations
 
-`cellshift migrate` migrates the home first, and admits the migrator's writes to replicas. Afterwards the home's rows replace them.
-Replication continues meanwhile, for the columns that both cells have, so a migration that inserts global rows must tolerate finding them.
-After DDL on a global table, each replica compares that table. It follows a table that is renamed, or replaced with a copy.
+`cellshift migrate` migrates [the home last](migration-order.md), and admits the migrator's writes to replicas. Afterwards the home's rows replace them.
+Replication continues meanwhile, for the columns that both cells have.
+After DDL on a global table, each replica compares that table, once the migration has ended. It follows a table that is renamed, or replaced with a copy.
 
 A new global table that a migration fills is replicated from the migration's end. A replica's row without a counterpart on the home is inserted there, if a unique index shows that it is no duplicate.
 Otherwise the replica stops with a conflict, as it does instead of replacing a migration's row that tenants reference with an unrelated one. Timestamps, UUIDs and columns whose default calls a function are not compared for that.

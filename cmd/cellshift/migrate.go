@@ -19,6 +19,8 @@ import (
 
 const pausedMovesRemedy = "Only some cells may be migrated, so moves stay paused until a run succeeds. Run the migration again, or resume them with `cellshift migrate --end`."
 
+const unstartedRunRemedy = "This run has migrated no cell. If moves are still paused, run the migration again, or resume them with `cellshift migrate --end`."
+
 func newMigrateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "migrate -- COMMAND [ARGUMENT...]",
@@ -27,7 +29,8 @@ func newMigrateCommand() *cobra.Command {
 
 COMMAND logs in with its own credentials. It gets the cell in CELLSHIFT_CELL, PGHOST, PGPORT and
 PGDATABASE, and in DATABASE_URL if that is set. PGOPTIONS lets it write the fenced copies of
-tenants, which are then verified again, and lets a guarded role work without a tenant.`,
+tenants, which are then verified again, and lets a guarded role work without a tenant.
+Every run gets the same standard input.`,
 		Example: `  cellshift migrate -- bin/rails db:migrate
   PGUSER=app cellshift migrate -- psql -1 -v ON_ERROR_STOP=1 -f 0042_add_plan.sql`,
 	}
@@ -55,19 +58,23 @@ tenants, which are then verified again, and lets a guarded role work without a t
 			return err
 		}
 		environment.ExemptGuardedRoles(guardedRoles)
-		migration, err := client.BeginMigration(cmd.Context(), &cellshiftv1.BeginMigrationRequest{})
+		input, err := migrator.NewInput(os.Stdin)
 		if err != nil {
 			return err
+		}
+		migration, err := client.BeginMigration(cmd.Context(), &cellshiftv1.BeginMigrationRequest{})
+		if err != nil {
+			return fmt.Errorf("%w\n%s", err, unstartedRunRemedy)
 		}
 		for index, cell := range migration.GetCells() {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Migrating cell %s (%d of %d)\n", cell.GetName(), index+1, len(migration.GetCells()))
 			command := exec.Command(args[0], args[1:]...) //nolint:gosec,noctx // The user names it, and the terminal sends it an interrupt too.
-			command.Env = environment.ListVariables(cell, fence.MigrationID(migration.GetId()))
+			command.Env = environment.ListVariables(cell, fence.MigrationID(migration.GetId()).BindToCell(domain.CellName(cell.GetName())))
 			command.Stdout, command.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
 			if isJSONOutput(cmd) {
 				command.Stdout = command.Stderr
 			}
-			if err := errors.Join(command.Run(), cmd.Context().Err()); err != nil {
+			if err := errors.Join(input.RunCommand(command), cmd.Context().Err()); err != nil {
 				return fmt.Errorf("%s failed on cell %s: %w\n%s%s", args[0], cell.GetName(), err, pausedMovesRemedy, describeTenantSequenceRule(cmd.Context(), client))
 			}
 		}
@@ -104,7 +111,7 @@ func endMigration(cmd *cobra.Command, client operatorClient, id string) error {
 	case len(response.GetDifferences()) > 0:
 		return errors.New("the cells' schemas differ, and a move between two that differ waits until they are equal")
 	case len(response.GetWarnings()) > 0:
-		return errors.New("the moves have resumed, but some cells could not be compared")
+		return errors.New("the moves have resumed, but some cells could not be compared, or their global tables have a conflict")
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), "All cells have the same schema.")
 	return nil

@@ -30,11 +30,14 @@ var errMigrationReplaced = authority.NewError(authority.ErrInvalidState,
 // migrated twice or never, and so would a copy that receives the owner's changes before its own run.
 func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.BeginMigrationRequest) (*cellshiftv1.BeginMigrationResponse, error) {
 	id := cmp.Or(getCaller(ctx).requestID, authority.NewID())
-	var isReplacement bool
+	var hasPausedMoves bool
 	var pauseTime time.Time
 	_, err := s.store.Migration.Update(ctx, func(migration *authorityv1.Migration) error {
+		if migration.GetCompletedId() == id {
+			return errMigrationReplaced // This transmission was delayed beyond the end of its run.
+		}
 		if migration.GetId() != id {
-			isReplacement, migration.Id, migration.StartTime = migration.GetId() != "", id, timestamppb.Now()
+			hasPausedMoves, migration.Id, migration.StartTime = migration.GetId() == "", id, timestamppb.Now()
 		}
 		pauseTime = migration.GetStartTime().AsTime()
 		return s.store.CheckAvailableSince(getCaller(ctx).arrivalTime)
@@ -57,7 +60,8 @@ func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.Begi
 		err = s.recordMigratedCells(ctx, id, pauseTime, response.GetCells())
 	}
 	// After an error the caller does not receive id. A migration that it replaced can have changed some cells only, so the moves then stay paused.
-	if err != nil && !isReplacement {
+	// A caller that has cancelled this transmission can rely on the pause through another one.
+	if err != nil && hasPausedMoves && ctx.Err() == nil {
 		err = errors.Join(err, s.cancelUnstartedRun(context.WithoutCancel(ctx), id))
 	}
 	return response, err
@@ -145,7 +149,7 @@ func (s operatorService) EndMigration(ctx context.Context, request *cellshiftv1.
 	if !isCurrentRun(migration, id) {
 		return nil, errMigrationReplaced
 	}
-	readyCells, err := s.fleet.Admin.SetMigration(ctx, "")
+	readyCells, err := s.fleet.Admin.EndMigration(ctx, fence.MigrationID(request.GetId()))
 	if err == nil && request.GetId() != "" {
 		err = checkMigratedCells(migration, readyCells)
 	}
@@ -156,5 +160,9 @@ func (s operatorService) EndMigration(ctx context.Context, request *cellshiftv1.
 		return nil, err
 	}
 	differences, failures := s.fleet.Admin.CompareCells(ctx)
-	return &cellshiftv1.EndMigrationResponse{Differences: differences, Warnings: sliceutil.Map(failures, error.Error)}, nil
+	warnings := sliceutil.Map(failures, error.Error)
+	if request.GetId() != "" && len(differences) == 0 {
+		warnings = append(warnings, s.fleet.Admin.ListGlobalConflicts(ctx, readyCells)...)
+	}
+	return &cellshiftv1.EndMigrationResponse{Differences: differences, Warnings: warnings}, nil
 }

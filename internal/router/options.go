@@ -60,6 +60,10 @@ func parseStartupParameters(parameters map[string]string) (startupOptions, error
 		return startupOptions{}, newFatalError(pgerrcode.InvalidParameterValue, "this command of `cellshift migrate` has connected to a router, "+
 			"which would send every run to the same cell: connect with PGHOST, PGPORT and PGDATABASE, or with DATABASE_URL")
 	}
+	if migratedCell := fence.MigrationID(settings[fence.MigrationSetting]).GetCell(); migratedCell != "" && migratedCell != options.cell {
+		return startupOptions{}, newFatalError(pgerrcode.InvalidParameterValue, "this command of `cellshift migrate` is the run of cell %s, but has connected to cell %s, "+
+			"which would be migrated more than once: while CELLSHIFT_CELL is set, let every connection use PGHOST, PGPORT and PGDATABASE, or DATABASE_URL", migratedCell, options.cell)
+	}
 	for _, name := range []string{"user", "database", "options", "replication", sqlscan.TenantSetting, sessionTenantOption, pinnedLoginOption} {
 		delete(settings, name)
 	}

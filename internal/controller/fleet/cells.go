@@ -94,8 +94,8 @@ func (a *Admin) useNewCell(ctx context.Context, request *cellshiftv1.AddCellRequ
 	return setUp(checked)
 }
 
-// AddCell registers a database as a cell. It can be repeated after any failure.
-func (a *Admin) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest, isIsolated bool) (*cellshiftv1.AddCellResponse, error) {
+// AddCell registers a database as a cell. It can be repeated after any failure. The cell becomes ready only while guards hold.
+func (a *Admin) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest, isIsolated bool, guards ...authority.Guard) (*cellshiftv1.AddCellResponse, error) {
 	name, response := request.GetName(), &cellshiftv1.AddCellResponse{}
 	err := a.useNewCell(ctx, request, isIsolated, func(checked checkedCell) error {
 		return a.recordCell(ctx, checked.session, checked.schema, checked.access, isIsolated)
@@ -109,7 +109,7 @@ func (a *Admin) AddCell(ctx context.Context, request *cellshiftv1.AddCellRequest
 			response.Problems = slices.Concat(checked.warnings, deferred.listWaitProblems())
 			return nil
 		}
-		if err := a.setUpCell(ctx, checked.session, GetSessionDSN(checked.access)); err != nil {
+		if err := a.setUpCell(ctx, checked.session, GetSessionDSN(checked.access), guards...); err != nil {
 			return fmt.Errorf("set up cell %s (repeat `cellshift cell add`, or undo it with `cellshift cell remove`): %w", name, err)
 		}
 		if err := a.setUpDeferredCells(ctx, deferred, name); err != nil {
@@ -231,7 +231,10 @@ func (a *Admin) recordCell(ctx context.Context, s session, schema *tenancy.Schem
 	return errors.Join(err, a.store.Synchronize(ctx))
 }
 
-func (a *Admin) setUpCell(ctx context.Context, s session, dsn domain.DSN) error {
+// errGuardChanged means that a cell has not become ready, because a guard of setUpCell no longer holds.
+var errGuardChanged = errors.New("a record on which the cell depends has changed")
+
+func (a *Admin) setUpCell(ctx context.Context, s session, dsn domain.DSN, guards ...authority.Guard) error {
 	a.installer.forgetInstallation(s.name) // The catalog's digest does not cover a renamed role.
 	schema, err := a.installer.ensureInstalled(ctx, s)
 	if err != nil {
@@ -299,7 +302,10 @@ func (a *Admin) setUpCell(ctx context.Context, s session, dsn domain.DSN) error 
 			return newCellNotFoundError(s.name)
 		}
 		return nil
-	})
+	}, guards...)
+	if errors.Is(err, authority.ErrSuperseded) {
+		return errGuardChanged
+	}
 	return err
 }
 

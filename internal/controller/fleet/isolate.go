@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/controller/authority"
@@ -13,15 +14,21 @@ import (
 )
 
 // AddIsolatedCell creates a database for one tenant on the servers of target, and returns its cell's name.
-func (a *Admin) AddIsolatedCell(ctx context.Context, source, target string, key domain.TenantKey) (string, error) {
+// A migration waits for the tenant's job, but an abort deletes that job and does not stop this call. The call then fails if a migration has begun.
+func (a *Admin) AddIsolatedCell(ctx context.Context, tenant authority.Tenant, target string) (string, error) {
+	key, startRevision := tenant.Key, a.store.Migration.GetEntry().Revision
 	record, err := a.cells.GetReadyCell(target)
 	if err != nil {
 		return "", err
 	}
 	name := getIsolatedCellName(target, key)
-	origin, err := a.loadCopySource(ctx, source)
+	origin, err := a.loadCopySource(ctx, tenant.GetCell())
 	if err != nil {
 		return "", err
+	}
+	origin.CheckCurrent = func(ctx context.Context) error {
+		_, err := a.checkNoMissedMigration(ctx, tenant, startRevision)
+		return err
 	}
 	dsn, err := isolate.CreateDatabase(ctx, origin, isolate.Access{AdminDSN: domain.DSN(record.GetDsn()), RoleDSN: GetSessionDSN(record)}, key)
 	if errors.Is(err, isolate.ErrUndeclaredRows) || errors.Is(err, isolate.ErrDifferentBuiltInRow) {
@@ -29,8 +36,31 @@ func (a *Admin) AddIsolatedCell(ctx context.Context, source, target string, key 
 	} else if err != nil {
 		return "", fmt.Errorf("create a database for tenant %q beside cell %s: %w", key, target, err)
 	}
-	_, err = a.AddCell(ctx, &cellshiftv1.AddCellRequest{Name: name, Dsn: string(dsn)}, true)
-	return name, err
+	for {
+		guard, err := a.checkNoMissedMigration(ctx, tenant, startRevision)
+		if err != nil {
+			return "", err
+		}
+		_, err = a.AddCell(ctx, &cellshiftv1.AddCellRequest{Name: name, Dsn: string(dsn)}, true, guard)
+		if !errors.Is(err, errGuardChanged) {
+			return name, err
+		}
+	}
+}
+
+// checkNoMissedMigration fails if the job of tenant has ended, and a migration has been open since its record had startRevision.
+// The guard holds until a migration begins or records its cells.
+func (a *Admin) checkNoMissedMigration(ctx context.Context, tenant authority.Tenant, startRevision int64) (authority.Guard, error) {
+	if err := a.store.Synchronize(ctx); err != nil {
+		return authority.Guard{}, err
+	}
+	migration := a.store.Migration.GetEntry()
+	isAborted := a.store.GetTenant(tenant.Key).GetJob().GetId() != tenant.GetJob().GetId()
+	if isAborted && (migration.Revision != startRevision || migration.Value.GetId() != "") {
+		slog.Warn("the database of an aborted isolation has missed a migration, and does not become a cell", "tenant", tenant.Key)
+		return authority.Guard{}, authority.NewError(authority.ErrInvalidState, "the move of tenant %q was aborted, and its new database has missed a migration", tenant.Key)
+	}
+	return a.store.Migration.NewGuard(migration.Revision), nil
 }
 
 func (a *Admin) loadCopySource(ctx context.Context, name string) (source isolate.Source, err error) {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/feature/global"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/schema/schemadiff"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -23,6 +25,12 @@ import (
 
 // comparisonPoolSize is the number of connections with which a comparison reads one cell.
 const comparisonPoolSize = 2
+
+// The end of a migration waits for the migrator's transactions: for migratorLockTimeout in a command, and for backgroundLockTimeout in a repeated task.
+const (
+	migratorLockTimeout   = 10 * time.Second
+	backgroundLockTimeout = 100 * time.Millisecond
+)
 
 // RevokeLapsedLeases makes each replication's target refuse the movers that have lost the job. Such a
 // mover does not hear of a pause while it is cut off from the controllers, and a paused successor takes no lease on the cells.
@@ -48,8 +56,29 @@ func (a *Admin) RevokeLapsedLeases(ctx context.Context) error {
 }
 
 // SetMigration calls fence.SetMigration on every ready cell, and outdates the audits of the copies that an earlier migration has written.
-// It returns the cells' primaries: the home of the global tables first, and the others in the order of their names.
+// It returns the cells' primaries: in the order of their names, but with the home of the global tables last,
+// so that no change of the home's run is replicated to a cell that has not had its own.
 func (a *Admin) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cellshiftv1.CellAddress, error) {
+	return a.updateMigratedCells(ctx, func(s session) error {
+		return fence.SetMigration(ctx, s.Conn, id, id.BindToCell(domain.CellName(s.name)))
+	})
+}
+
+// EndMigration is SetMigration for the end of the run id, or of any run if id is empty. Otherwise it leaves the ID of a later run, which a delayed call can find.
+func (a *Admin) EndMigration(ctx context.Context, id fence.MigrationID) ([]*cellshiftv1.CellAddress, error) {
+	if id == "" {
+		return a.SetMigration(ctx, "")
+	}
+	return a.updateMigratedCells(ctx, func(s session) error { return fence.EndMigration(ctx, s.Conn, id, migratorLockTimeout) })
+}
+
+// ListGlobalConflicts waits for the replicas of the global tables to compare what a migration has changed, and describes the conflicts that stop them.
+func (a *Admin) ListGlobalConflicts(ctx context.Context, cells []*cellshiftv1.CellAddress) []string {
+	problems := a.installer.waitForReplicas(ctx, sliceutil.Map(cells, (*cellshiftv1.CellAddress).GetName), false)
+	return slices.DeleteFunc(sliceutil.Map(problems, (*cellshiftv1.Problem).GetDescription), func(description string) bool { return !global.DescribesConflict(description) })
+}
+
+func (a *Admin) updateMigratedCells(ctx context.Context, update func(session) error) ([]*cellshiftv1.CellAddress, error) {
 	var mutex sync.Mutex
 	primaries := map[string]*cellshiftv1.CellAddress{}
 	err := a.cells.useReadyCells(ctx, func(s session) error {
@@ -57,14 +86,14 @@ func (a *Admin) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cell
 		mutex.Lock()
 		primaries[s.name] = &cellshiftv1.CellAddress{Name: s.name, Hosts: hosts, Database: a.store.Cells.Get(s.name).GetAddress().GetDatabase()}
 		mutex.Unlock()
-		if err := fence.SetMigration(ctx, s.Conn, id); err != nil {
+		if err := update(s); err != nil {
 			return err
 		}
 		return a.outdateMigratedCopies(ctx, s)
 	})
 	names := slices.Sorted(maps.Keys(primaries))
-	if index := slices.Index(names, a.installer.getGlobalHome()); index > 0 {
-		names = slices.Concat(names[index:index+1], names[:index], names[index+1:])
+	if index := slices.Index(names, a.installer.getGlobalHome()); index >= 0 {
+		names = slices.Concat(names[:index], names[index+1:], names[index:index+1])
 	}
 	return sliceutil.Map(names, func(name string) *cellshiftv1.CellAddress { return primaries[name] }), err
 }
@@ -89,7 +118,7 @@ func (a *Admin) closeEndedMigration(ctx context.Context, s session) error {
 	if current, err := a.store.Migration.Read(ctx); err != nil || current.Value.GetId() != "" {
 		return err
 	}
-	if err := fence.EndMigration(ctx, s.Conn, id); err != nil {
+	if err := fence.EndMigration(ctx, s.Conn, id, backgroundLockTimeout); err != nil {
 		return err
 	}
 	return a.outdateMigratedCopies(ctx, s)

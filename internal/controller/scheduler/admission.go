@@ -84,7 +84,7 @@ func (s *Scheduler) prepareCells(ctx context.Context, tenant authority.Tenant) (
 			return "", err
 		}
 	}
-	isolatedCell, err = s.fleet.Admin.AddIsolatedCell(ctx, tenant.GetCell(), target, tenant.Key)
+	isolatedCell, err = s.fleet.Admin.AddIsolatedCell(ctx, tenant, target)
 	if err != nil {
 		return "", err
 	}

@@ -26,6 +26,19 @@ func (batch *batch) applyChanges(ctx context.Context) error {
 		return err
 	}
 	deleting := slices.DeleteFunc(slices.Clone(batch.tables), func(table *table) bool { return len(table.tombstones) == 0 })
+	for _, current := range deleting {
+		if err := batch.checkMigratedDeletions(ctx, current); err != nil {
+			return fmt.Errorf("global table %s: %w", current.replica.Name, err)
+		}
+	}
+	if err := batch.visitChangedTables(func(table *table) error {
+		if !table.needsComparison && !table.isAltered && !table.replica.IsModified {
+			return nil // The home refuses to change a referenced value.
+		}
+		return batch.checkReferencedValues(ctx, table)
+	}); err != nil {
+		return err
+	}
 	// The actions come first, because their foreign key checks and triggers must not miss a row that is being replaced.
 	if err := batch.applyTombstones(ctx, deleting); err != nil {
 		return err
@@ -133,11 +146,16 @@ func (batch *batch) requireUnreferenced(ctx context.Context, table *table, keys 
 	if !table.isReferenced() {
 		return nil
 	}
+	return batch.requireNoReferrer(ctx, table, keys, table.replica.Definition.Referrers, conflictFormat)
+}
+
+// requireNoReferrer is requireUnreferenced for the given referrers.
+func (batch *batch) requireNoReferrer(ctx context.Context, table *table, keys []rowKey, referrers []reference, conflictFormat string) error {
 	keys, err := queryTexts(ctx, batch.replica, table.formatSQL(table.replica, `SELECT cellshift_input.element FROM @input@ JOIN @relation@ cellshift_row ON @matches_key@ FOR UPDATE OF cellshift_row`), keys)
 	if err != nil {
 		return err
 	}
-	for _, referrer := range table.replica.Definition.Referrers {
+	for _, referrer := range referrers {
 		referenced, err := queryTexts(ctx, batch.replica, table.selectByReference(table.replica, parentAlias,
 			pg.FormatSQL(`EXISTS (SELECT FROM @child@ cellshift_child WHERE @join@)`, pg.Operands{"child": referrer.Relation, "join": referrer.Join})), keys)
 		if err != nil {

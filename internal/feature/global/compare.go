@@ -75,9 +75,10 @@ func (batch *batch) findLostDeletions(ctx context.Context) error {
 func (batch *batch) compareTables(ctx context.Context) error {
 	merged := map[*table][]rowKey{}
 	for _, current := range batch.tables {
-		if current.needsComparison {
+		if current.needsComparison || current.isAltered {
 			batch.contexts = nil
-		} else if !current.replica.IsModified || len(current.changed) == 0 {
+		}
+		if !current.needsComparison && (!current.replica.IsModified && !current.isAltered || len(current.changed) == 0) {
 			continue
 		}
 		keys, err := batch.compareTable(ctx, current)

@@ -144,7 +144,7 @@ func listDeletedKeys(ctx context.Context, homeTable *tenancy.Table, home, member
 	if err := home.Conn.QueryRow(ctx, `SELECT to_regclass('cellshift.global_change') IS NOT NULL`).Scan(&hasLog); err != nil || !hasLog {
 		return nil, err
 	}
-	err = home.Conn.QueryRow(ctx, `SELECT array_agg(DISTINCT key::text) FROM cellshift.global_change WHERE relation = $1::oid AND operation = 'D'`, homeTable.OID).Scan(&keys)
+	err = home.Conn.QueryRow(ctx, `SELECT array_agg(DISTINCT key::text) FROM cellshift.global_change WHERE relation = $1::oid AND starts_with(operation, 'D')`, homeTable.OID).Scan(&keys)
 	if err != nil {
 		return nil, err
 	}

@@ -51,8 +51,7 @@ type batch struct {
 	from, to, base position
 	continuity     continuity
 	// entries are those that the replica has not applied.
-	entries         []entry
-	isMigrationOpen bool
+	entries []entry
 	// hasInsertions is true if a referenced table has gained a row.
 	hasInsertions bool
 	// replicatedNames is cellshift.global_state.replicated_tables, and unpairedTables has the home's tables with such a name that are not in tables.
@@ -76,10 +75,10 @@ func (worker *replicator) synchronize(ctx context.Context) error {
 	for errors.Is(err, errMerged) {
 		current := &batch{replicator: worker}
 		var home string
-		err = worker.replica.QueryRow(ctx, `SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint, EXISTS (TABLE cellshift.open_migration),
+		err = worker.replica.QueryRow(ctx, `SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint,
 			coalesce((SELECT home_cell FROM cellshift.global_state WHERE NOT is_home), ''), (SELECT replicated_tables FROM cellshift.global_state),
 			(SELECT former_home_tables FROM cellshift.global_state), coalesce((SELECT log_id::text FROM cellshift.global_state), '')`).
-			Scan(&startTime, &current.isMigrationOpen, &home, &current.replicatedNames, &current.formerHomeNames, &current.followedLogID)
+			Scan(&startTime, &home, &current.replicatedNames, &current.formerHomeNames, &current.followedLogID)
 		if err == nil && home != string(worker.Home.Name) {
 			err = fmt.Errorf("the controllers have not made cell %s a replica of cell %s yet", worker.Replica.Name, worker.Home.Name)
 		}
@@ -152,14 +151,15 @@ func (batch *batch) readState(ctx context.Context) error {
 	}
 	for _, current := range paired {
 		var isPostponed bool
-		if batch.isMigrationOpen && current.isJoining() && current.replica.IsCreated {
+		if current.replica.IsMigrationOpen && current.isJoining() && current.replica.IsCreated {
 			// The migration can still need the rows that it has inserted.
 			if err := batch.replica.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+current.replica.Relation+")", pgx.QueryExecModeExec).Scan(&isPostponed); err != nil {
 				return err
 			}
 		}
 		if !isPostponed {
-			current.needsComparison = current.needsComparison || current.replica.IsModified && !batch.isMigrationOpen
+			// During a migration, a comparison would undo the replica's run with the rows of a home that is migrated later.
+			current.needsComparison = current.needsComparison || (current.isAltered || current.replica.IsModified) && !current.replica.IsMigrationOpen
 			batch.tables = append(batch.tables, current)
 		}
 	}

@@ -41,6 +41,8 @@ type cellTable struct {
 	ID, HomeID string
 	IsCreated  bool
 	Owner      uint32
+	// IsMigrationOpen is read in the snapshot of the other fields, so it is true if they show the changes of a running migration.
+	IsMigrationOpen bool
 }
 
 // column is not generated.
@@ -64,7 +66,8 @@ const listTablesSQL = `
 					OR EXISTS (SELECT FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum) AND adbin::text ~ ':funcformat 0')) ORDER BY attnum)
 			FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
 		coalesce(cellshift.get_global_signature(relation), ''), signature, prefers_home,
-		EXISTS (SELECT FROM cellshift.global_modification m WHERE m.relation = t.relation), id::text, coalesce(home_id::text, ''), is_created, relowner
+		EXISTS (SELECT FROM cellshift.global_modification m WHERE m.relation = t.relation), id::text, coalesce(home_id::text, ''), is_created, relowner,
+		EXISTS (TABLE cellshift.open_migration)
 	FROM cellshift.global_table t JOIN pg_class c ON c.oid = relation ORDER BY 2`
 
 func listCellTables(ctx context.Context, querier pg.Querier) ([]*cellTable, error) {
@@ -93,6 +96,8 @@ type table struct {
 	// operations has the letters of each key's log entries that the replica has not applied.
 	operations      map[rowKey]string
 	needsComparison bool
+	// isAltered is true if DDL has changed the table on either cell since its last comparison.
+	isAltered bool
 }
 
 // pairTables skips a table that only one cell has.
@@ -112,7 +117,8 @@ func pairTables(homeTables, replicaTables []*cellTable) (tables []*table, err er
 		paired.columns = slices.DeleteFunc(slices.Clone(replica.Columns), func(candidate column) bool {
 			return !slices.ContainsFunc(paired.home.Columns, func(other column) bool { return other.Name == candidate.Name })
 		})
-		paired.needsComparison = paired.isJoining() || *replica.ComparedSignature != paired.getSignature() || replica.HomeID != home.ID
+		paired.needsComparison = paired.isJoining() || *replica.ComparedSignature == "" || replica.HomeID != home.ID
+		paired.isAltered = !paired.isJoining() && *replica.ComparedSignature != paired.getSignature()
 		tables = append(tables, paired)
 	}
 	return tables, nil

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -59,6 +60,10 @@ DECLARE
     key_hashes bigint[];
     deletion_number bigint := nullif(current_setting('cellshift.global_deletion_number', true), '');
 BEGIN
+    IF split_part(current_setting('cellshift.migration', true), '` + fence.MigrationCellSeparator + `', 2) NOT IN ('', @home@) THEN
+        RAISE EXCEPTION 'the migration of another cell cannot write global table % on the home, which has a run of its own', root USING ERRCODE = 'object_not_in_prerequisite_state',
+            HINT = 'While CELLSHIFT_CELL is set, let every connection of the migrator use PGHOST, PGPORT and PGDATABASE, or DATABASE_URL.';
+    END IF;
     -- A restored server can be a former home: see DemoteFormerHome.
     IF cellshift.require_confirmed_server() THEN
         PERFORM cellshift.admit_replica_write(root, home_cell) FROM cellshift.global_state WHERE home_cell <> @home@;
@@ -116,7 +121,7 @@ BEGIN
         INSERT INTO cellshift.global_change (relation, key, operation) VALUES (root, new_key, 'U');
     ELSIF is_referenced AND TG_OP = 'DELETE' THEN
         INSERT INTO cellshift.global_change (relation, key, operation, is_tombstone, deletion_number, old_columns, old_row)
-        VALUES (root, old_key, 'D', true, deletion_number,
+        VALUES (root, old_key, CASE WHEN current_setting('cellshift.migration', true) <> '' THEN 'D` + migrationMark + `' ELSE 'D' END, true, deletion_number,
             ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped ORDER BY attnum), cellshift.format_value(OLD));
         INSERT INTO cellshift.global_deleted_key SELECT DISTINCT root, unnest(key_hashes) ON CONFLICT (relation, key_hash)
         DO UPDATE SET transaction_id = excluded.transaction_id, deleted_at = excluded.deleted_at;
@@ -139,6 +144,7 @@ DECLARE
 BEGIN
     IF NOT cellshift.is_global_replicator() THEN
         PERFORM cellshift.admit_replica_write(root, @home@);
+        PERFORM cellshift.check_migrated_write(root, TG_LEVEL) WHERE current_setting('cellshift.migration', true) <> '';
         PERFORM cellshift.advance_global_sequences(root) WHERE TG_OP = 'INSERT' AND TG_LEVEL = 'STATEMENT';
     ELSIF pg_trigger_depth() > 1 AND TG_LEVEL = 'ROW' THEN
         ` + closeScopeSQL + `

@@ -16,6 +16,8 @@ type Source struct {
 	DSN    domain.DSN
 	Schema *tenancy.Schema
 	Config *tenancy.Config
+	// CheckCurrent, unless it is nil, fails if the cells can have changed since the call of CreateDatabase, which then discards its copy.
+	CheckCurrent func(context.Context) error
 }
 
 // copyBuiltInRows copies the rows of owned tables that belong to no tenant. They come from the source, where none has a key of the tenant.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const (
@@ -147,6 +148,12 @@ func (d isolatedDatabase) buildDatabase(ctx context.Context, stagingName string)
 	}
 	if err := staging.build(ctx, func() error { return d.copyRows(ctx, staging.access.RoleDSN) }); err != nil {
 		return err
+	}
+	failpoint.Reach("controller/after-isolated-build")
+	if d.source.CheckCurrent != nil {
+		if err := d.source.CheckCurrent(ctx); err != nil {
+			return err
+		}
 	}
 	_, err := d.template.Exec(ctx, staging.formatRename(d.name, d.comment))
 	return err

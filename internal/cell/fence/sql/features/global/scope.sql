@@ -28,6 +28,28 @@ BEGIN
         + (SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND relation = ANY (relations));
 END $$;
 
+-- Replica: refuses a migration's statement that has read a tenants' table to find its first row of root. The home's run cannot repeat
+-- such a write, and the home's rows replace it. Later rows are not checked, because the triggers of the first one can use tenants' tables.
+CREATE OR REPLACE FUNCTION cellshift.check_migrated_write(root regclass, trigger_level text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    opened_scope text := current_setting('cellshift.migrated_statement', true);
+BEGIN
+    IF current_setting('cellshift.discard_replica_writes', true) = 'on' THEN
+        RETURN;
+    ELSIF trigger_level = 'STATEMENT' THEN
+        PERFORM set_config('cellshift.migrated_statement', cellshift.format_global_scope(root), true);
+    ELSIF split_part(opened_scope, ' ', 2) = root::oid::text THEN
+        IF opened_scope <> cellshift.format_global_scope(root) THEN
+            RAISE EXCEPTION 'this migration derives a write of global table % from tenants'' rows, which the home lacks, so the write would be lost', root USING
+                ERRCODE = 'object_not_in_prerequisite_state',
+                HINT = 'Do that in a job instead, which reads each tenant on its own connection and writes on the home''s. '
+                    'If the home''s run alone gives the right rows, add -c cellshift.discard_replica_writes=on to PGOPTIONS.';
+        END IF;
+        PERFORM set_config('cellshift.migrated_statement', '', true);
+    END IF;
+END $$;
+
 -- The scope of a deleted row of relation, which is a global table or its partition.
 CREATE OR REPLACE FUNCTION cellshift.format_global_scope(relation oid) RETURNS text
 LANGUAGE sql RETURN concat_ws(' ', 'global', coalesce(pg_partition_root(relation)::oid, relation), cellshift.count_tenant_accesses());
