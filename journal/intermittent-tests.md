@@ -23,7 +23,7 @@ The estimate in `TestSizesAndAdvisories` has a margin of six standard deviations
 
 ## Runs under pauses
 
-Threads were paused at random for 20 ms to 1.2 s, with about eight clusters on seven busy cores. The counts include subtests. None failed.
+Threads were paused at random for 20 ms to 1.2 s, with about eight clusters on seven busy cores. The counts include subtests. One failed, in the last row: [a dead router stayed registered](bugs/repeated-login-check-keeps-dead-router.md).
 
 | Code | Tests | PostgreSQL | Runs of each | Count |
 |---|---|---|---|---|
@@ -32,9 +32,12 @@ Threads were paused at random for 20 ms to 1.2 s, with about eight clusters on s
 | 5283d7e7 | `test/fieldfailures`, ended after 20 minutes | 18 | At most 1 | 244 |
 | 5283d7e7 | `test/controller`, `test/sabotage` | 15, race detector | 1 | 168 |
 | 5283d7e7 | Five tests of the router with timeouts of 0.2 to 2 s | 15, race detector | About 5 | 26 |
+| Changed | `test/faults`, `test/collisions` | 18 | 1 | 119 |
+| Changed | `TestTriggerCachesFewPlansPerTable` | 15 | 4 | 28 |
 | Changed | Two tests of replays, and `TestLookupOfATableThatAnotherCellHasDescribedEndsTheSession` | 18 | 10 | 60 |
 | Changed | The tests with `block`, `TestRoutersShareTheConnectionsOfACell`, and two in `sabotage` | 18 | 10 | 150 |
 | Changed | `TestUpgradeInMidCopy` | 18 | 6 | 18 |
 | Changed | `TestLedgerStopsDroppedWork`, `TestLedgerStopsRestoredDisk`, and two tests of scarce connections | 18 | 3 | 60 |
+| Changed | Twelve tests that the changes affect | 15, race detector | 1 | 24 |
 
 One run of a test shows little about a failure rate of a few percent. The other packages did not run under pauses.

@@ -44,14 +44,21 @@ func (s workService) CheckLogins(ctx context.Context, request *cellshiftv1.Check
 	}
 	results, silentRouters := s.waitForLoginResults(ctx, loginCheck)
 	// Routers answer only the latest check, and a controller without a quorum receives no answer.
-	if len(silentRouters) > 0 {
+	for len(silentRouters) > 0 {
 		if err := s.store.Synchronize(ctx); err != nil {
 			return nil, err
 		}
-		if s.store.GetTenant(tenant.Key).GetJob().GetLoginCheck() != loginCheck {
+		current := s.store.GetTenant(tenant.Key)
+		if current.GetJob().GetLoginCheck() == loginCheck {
+			results, silentRouters = s.listLoginResults(loginCheck)
+			break
+		}
+		if current.GetJob().GetLoginCheck() == "" || current.CheckLease(request.GetLease()) != nil {
 			return nil, authority.NewError(authority.ErrTryLater, "a later login check of tenant %q has replaced this one", tenant.Key)
 		}
-		results, silentRouters = s.listLoginResults(loginCheck)
+		// The mover has also sent this request to another controller. An error here would cancel that transmission.
+		loginCheck = current.GetJob().GetLoginCheck()
+		results, silentRouters = s.waitForLoginResults(ctx, loginCheck)
 	}
 	for _, name := range silentRouters {
 		slog.Warn("a router has not answered a login check, and no longer delays cutovers", "router", name, "tenant", tenant.Key)
