@@ -40,4 +40,4 @@ Threads were paused at random for 20 ms to 1.2 s, with about eight clusters on s
 | Changed | `TestLedgerStopsDroppedWork`, `TestLedgerStopsRestoredDisk`, and two tests of scarce connections | 18 | 3 | 60 |
 | Changed | Twelve tests that the changes affect | 15, race detector | 1 | 24 |
 
-One run of a test shows little about a failure rate of a few percent. The other packages did not run under pauses.
+After its fix, that test passed 3 of 3 runs of the same kind. One run of a test shows little about a failure rate of a few percent. The other packages did not run under pauses.
