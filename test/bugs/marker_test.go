@@ -15,6 +15,8 @@ import (
 const (
 	scriptSuffix = ".sh"
 	markerSuffix = ".xfail"
+	// intermittentDirectory has the open bugs whose reproduction depends on timing. Their scripts may also pass.
+	intermittentDirectory = "intermittent"
 
 	// The exit codes of lib.sh. Any other is a setup error.
 	exitPassed = 0
@@ -65,9 +67,9 @@ func rewriteMarker(path string, result scriptResult) error {
 }
 
 // checkResult returns an error unless result agrees with markedLabels, which is empty for a script without a marker.
-func checkResult(result scriptResult, markedLabels []string) error {
+func checkResult(result scriptResult, markedLabels []string, isIntermittent bool) error {
 	if result.exitCode == exitPassed && len(result.failedLabels) == 0 {
-		if len(markedLabels) > 0 {
+		if len(markedLabels) > 0 && !isIntermittent {
 			return errors.New("the script passes: remove the marker, and its entry among the known issues")
 		}
 		return nil
@@ -92,19 +94,22 @@ func TestMarkerAcceptsOnlyItsOwnLabels(t *testing.T) {
 		markedLabels  []string
 		expectedError string
 	}{
-		"unmarked pass":         {0, "ok: rows\n", nil, ""},
-		"unmarked failure":      {1, rowFailure, nil, "unexpected failure"},
-		"marked pass":           {0, "ok: rows\n", marker, "remove the marker"},
-		"marked failure":        {1, rowFailure, marker, ""},
-		"marked phase":          {1, "failed: expected phase moved within 9s, got ready: a writer\n", marker, ""},
-		"other phase":           {1, "failed: expected phase ready within 9s, got failed: \n", marker, "unexpected failure"},
-		"additional failure":    {1, rowFailure + "failed: rows of note\n", marker, "unexpected failure"},
-		"setup error":           {2, "", marker, "setup error"},
-		"failure without label": {1, "", marker, "setup error"},
-		"failure in a subshell": {0, rowFailure, nil, "setup error"},
+		"unmarked pass":              {0, "ok: rows\n", nil, ""},
+		"unmarked failure":           {1, rowFailure, nil, "unexpected failure"},
+		"marked pass":                {0, "ok: rows\n", marker, "remove the marker"},
+		"marked failure":             {1, rowFailure, marker, ""},
+		"marked phase":               {1, "failed: expected phase moved within 9s, got ready: a writer\n", marker, ""},
+		"other phase":                {1, "failed: expected phase ready within 9s, got failed: \n", marker, "unexpected failure"},
+		"additional failure":         {1, rowFailure + "failed: rows of note\n", marker, "unexpected failure"},
+		"intermittent pass":          {0, "ok: rows\n", marker, ""},
+		"intermittent other failure": {1, "failed: rows of note\n", marker, "unexpected failure"},
+		"intermittent setup error":   {2, "", marker, "setup error"},
+		"setup error":                {2, "", marker, "setup error"},
+		"failure without label":      {1, "", marker, "setup error"},
+		"failure in a subshell":      {0, rowFailure, nil, "setup error"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			err := checkResult(scriptResult{testCase.exitCode, parseFailedLabels(testCase.output)}, testCase.markedLabels)
+			err := checkResult(scriptResult{testCase.exitCode, parseFailedLabels(testCase.output)}, testCase.markedLabels, strings.HasPrefix(name, intermittentDirectory))
 			if testCase.expectedError == "" {
 				require.NoError(t, err)
 			} else {

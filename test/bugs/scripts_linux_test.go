@@ -62,8 +62,8 @@ func TestScripts(t *testing.T) {
 				}
 				markedLabels, err := readMarker(name + markerSuffix)
 				require.NoError(t, err)
-				require.NoError(t, checkResult(result, markedLabels))
-				if len(markedLabels) > 0 {
+				require.NoError(t, checkResult(result, markedLabels, filepath.Dir(name) == intermittentDirectory))
+				if len(result.failedLabels) > 0 {
 					t.Logf("failed as expected: %q", result.failedLabels)
 				}
 			})
@@ -133,6 +133,10 @@ func runScript(t *testing.T, scriptPath string, environment []string) scriptResu
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("output of the script:\n%s", output)
+			if root := os.Getenv("CELLSHIFT_TEST_LOGS"); root != "" {
+				assert.NoError(t, os.MkdirAll(root, 0o755))
+				assert.NoError(t, os.WriteFile(filepath.Join(root, filepath.Base(scriptPath)+".log"), output, 0o600))
+			}
 		}
 	})
 	require.NoError(t, ctx.Err(), "the script did not end within %s", scriptTimeout)

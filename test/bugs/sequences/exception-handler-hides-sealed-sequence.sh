@@ -33,7 +33,7 @@ def ingest_events(work_seconds):
 threads = [threading.Thread(target=ingest_events, args=[work_seconds]) for work_seconds in (0.005, 0.02, 0.3, 0.7, 1.3, 2.9)]
 for thread in threads: thread.start()
 time.sleep(1)
-cutover = subprocess.run("cellshift move cutover 1 --timeout 60s", shell=True, capture_output=True)
+cutover = subprocess.run("cellshift move cutover 1 --timeout 60s", shell=True, stdout=subprocess.DEVNULL)
 time.sleep(1)
 stop_event.set()
 for thread in threads: thread.join()

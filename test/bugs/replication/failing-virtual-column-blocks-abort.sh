@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# A virtual generated column (PostgreSQL 18) divides by a column that is 0 in one row. The server stores that row, and fails only a read of the virtual column.
+# Expected: the move copies the stored values and succeeds. If it fails or is aborted, its cleanup ends.
+# CONTROL=1 has no such row.
+. "$(dirname "$0")/../lib.sh"
+start_cluster; create_fixture
+run_on_cells "CREATE TABLE campaign(id int PRIMARY KEY, org int NOT NULL, clicks numeric, views int, click_rate numeric GENERATED ALWAYS AS (clicks / views))"
+run_on_source "INSERT INTO campaign SELECT g, 1, 1, g FROM generate_series(1, 1000) g" || exit
+[ -n "${CONTROL:-}" ] || run_on_source "INSERT INTO campaign VALUES (1001, 1, 0, 0)" || exit
+register_cells; start_move
+deadline=$((SECONDS + 45))
+until [[ $(get_move_field phase) =~ ^(ready|failed)$ ]] || ((SECONDS > deadline)); do sleep 1; done
+echo "error: $(get_move_field error); waiting for: $(get_move_field waiting_for); rows on the target: $(run_on_target "SELECT count(*) FROM campaign")"
+expect_equal "phase" ready "$(get_move_field phase)"
+finish_case
