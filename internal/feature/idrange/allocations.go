@@ -226,7 +226,9 @@ func (e *allocationEntry) reconcileDeclaredLimits(state *sequence) {
 	switch {
 	case e.Declared == nil:
 		e.Declared = new(state.declared)
-	case e.Lowest != 0 && e.Lowest <= state.declared.First && state.declared.Last <= e.High && e.Declared.First < e.Lowest:
+	case state.declared.Last <= e.High && (e.Lowest != 0 && e.Lowest <= state.declared.First && e.Declared.First < e.Lowest ||
+		// A migration's initial range lies below Lowest, as does a share that is older than the entry.
+		state.canHaveDumpedLimits() && state.declared.Last < e.Declared.Last):
 		if !state.isCalled && state.position == state.actual.Start {
 			state.position = e.Declared.Start
 		}
@@ -234,6 +236,19 @@ func (e *allocationEntry) reconcileDeclaredLimits(state *sequence) {
 	default:
 		*e.Declared = limits{min(e.Declared.First, state.declared.First), max(e.Declared.Last, state.declared.Last), min(e.Declared.Start, state.declared.Start)}
 	}
+}
+
+// lacksDeclaredLimits is true if only the other cells can show whether the limits of a sequence of current are those of a schema dump.
+func (l *allocationTable) lacksDeclaredLimits(current *survey) bool {
+	return l.hasOtherCells(current.cellName) && slices.ContainsFunc(current.sequences, func(state *sequence) bool {
+		entry := l.Sequences[state.String()]
+		return state.canHaveDumpedLimits() && (entry == nil || entry.Declared == nil)
+	})
+}
+
+func (l *allocationTable) hasOtherCells(name domain.CellName) bool {
+	_, isKnownCell := l.CellIndexes[name]
+	return len(l.CellIndexes) > 1 || len(l.CellIndexes) == 1 && !isKnownCell
 }
 
 func (e *allocationEntry) recordLowest(first ordinal) {

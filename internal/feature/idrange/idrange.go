@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,6 +28,9 @@ const maxConcurrentCells = 8
 
 // errNeedsLocks ends an update of the ledger without a write.
 var errNeedsLocks = errors.New("the allocation changes the limits of a sequence")
+
+// errNeedsOtherCells ends an update of the ledger without a write.
+var errNeedsOtherCells = errors.New("the ledger lacks the declared limits of a sequence")
 
 // Store holds the ledger under one key of the authority.
 type Store interface {
@@ -46,7 +50,7 @@ func AssignIDRanges(ctx context.Context, store Store, cellName domain.CellName, 
 // ordered sequences lie above the source's. See CheckOrder.
 // It returns ErrUndeclaredOrder if it cannot do that for a sequence that the tenancy file does not list as unordered.
 func PrepareMove(ctx context.Context, store Store, source, target domain.CellName, cells map[domain.CellName]domain.DSN, schema *tenancy.Schema) error {
-	return allocator{store, cells, schema, source}.reconcileFleet(ctx, source, target)
+	return allocator{store: store, cells: cells, schema: schema, source: source}.reconcileFleet(ctx, source, target)
 }
 
 // RecordIDRanges raises a ledger that was restored from a backup above a cell's shares and IDs, and
@@ -91,17 +95,35 @@ type allocator struct {
 	schema *tenancy.Schema
 	// source is the cell that a tenant is about to leave, or empty.
 	source domain.CellName
+	// needsDeclaredLimits makes reconcileCells return errNeedsOtherCells if lacksDeclaredLimits is true.
+	needsDeclaredLimits bool
 }
 
-// reconcileFleet reconciles the named cells, and the others if that invalidated their shares.
+// reconcileFleet reconciles the named cells. It reconciles the others before them if the ledger
+// lacks the declared limits of a sequence, and after them if that invalidated their shares.
 func (a allocator) reconcileFleet(ctx context.Context, names ...domain.CellName) error {
-	invalidatedIDRanges, err := a.reconcileCells(ctx, names)
+	firstPass := a
+	firstPass.needsDeclaredLimits = true
+	invalidatedIDRanges, err := firstPass.reconcileCells(ctx, names)
+	if errors.Is(err, errNeedsOtherCells) {
+		a.reconcileAllCells(ctx, names)
+		invalidatedIDRanges, err = a.reconcileCells(ctx, names)
+	}
 	if err != nil || !invalidatedIDRanges {
 		return err
 	}
+	a.reconcileAllCells(ctx, nil)
+	_, err = a.reconcileCells(ctx, names)
+	return err
+}
+
+func (a allocator) reconcileAllCells(ctx context.Context, excludedNames []domain.CellName) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCells)
 	for other := range a.cells {
+		if slices.Contains(excludedNames, other) {
+			continue
+		}
 		group.Go(func() error {
 			// An unreachable cell must not block this one; its own next call replaces its shares.
 			if _, err := a.reconcileCells(ctx, []domain.CellName{other}); err != nil {
@@ -111,8 +133,6 @@ func (a allocator) reconcileFleet(ctx context.Context, names ...domain.CellName)
 		})
 	}
 	_ = group.Wait() // Every function returns nil.
-	_, err = a.reconcileCells(ctx, names)
-	return err
 }
 
 // reconcileCells gives each named cell valid shares; ordered sequences ascend in the order of names.
@@ -143,6 +163,9 @@ func (a allocator) reconcileCells(ctx context.Context, names []domain.CellName) 
 		current, err := parseAllocations(stored)
 		if err != nil {
 			return nil, err
+		}
+		if a.needsDeclaredLimits && slices.ContainsFunc(surveys, current.lacksDeclaredLimits) {
+			return nil, errNeedsOtherCells
 		}
 		allocations, invalidatedIDRanges = a.allocateIDRanges(current, surveys)
 		if hasChanges(allocations, surveys) {

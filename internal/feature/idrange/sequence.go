@@ -1,5 +1,10 @@
 package idrange
 
+import (
+	"math"
+	"slices"
+)
+
 // ordinal is a sequence value, transformed so that it increases in the sequence's direction
 // and differences cannot overflow.
 type ordinal uint64
@@ -110,6 +115,13 @@ func (s *sequence) getLimit() ordinal { return min(s.declared.Last, s.columnLimi
 
 func (s *sequence) hasIDRangeLimits() bool {
 	return s.hasAppliedLimits && !s.hasDumpedLimits && s.actual.First >= s.firstUsable && s.actual.Last == min(s.cellRange.last, s.declared.Last)
+}
+
+// canHaveDumpedLimits is true if Cellshift has never limited the sequence on this cell, and its last value is not that of a type.
+func (s *sequence) canHaveDumpedLimits() bool {
+	return s.cellRange == cellRange{} && !s.hasAppliedLimits && !slices.ContainsFunc([]int64{math.MaxInt16, math.MaxInt32, math.MaxInt64}, func(maxValue int64) bool {
+		return s.declared.Last == sequenceKey{}.toOrdinal(maxValue) // The minimum of a descending sequence has the same ordinal.
+	})
 }
 
 type probe struct {

@@ -248,15 +248,17 @@ func (s *survey) probeColumns(ctx context.Context) error {
 		if state.highestID <= state.position || !state.cellRange.contains(state.position) {
 			continue
 		}
-		above, atMost := ">", "<="
+		above, atMost, blockEnd := ">", "<=", "least(last_value::numeric + %d, %d)"
 		if state.isDescending {
-			above, atMost = "<", ">="
+			above, atMost, blockEnd = "<", ">=", "greatest(last_value::numeric - %d, %d)"
 		}
+		lastValue := state.toValue(state.cellRange.last)
 		for _, column := range state.probes {
 			// last_value is read after the snapshot, so it covers every visible ID that the sequence issued.
-			batch.Queue(pg.FormatSQL(`SELECT (SELECT true FROM @table@ WHERE @column@ @above@ (SELECT last_value FROM @sequence@) AND @column@ @at_most@ @last@ ORDER BY @column@ LIMIT 1) IS NOT NULL`, pg.Operands{
+			// A client that allocates IDs in blocks also uses the values between last_value and the next one.
+			batch.Queue(pg.FormatSQL(`SELECT (SELECT true FROM @table@ WHERE @column@ @above@ (SELECT @block_end@::int8 FROM @sequence@) AND @column@ @at_most@ @last@ ORDER BY @column@ LIMIT 1) IS NOT NULL`, pg.Operands{
 				"table": column.relation, "column": column.column, "above": above, "sequence": state.name, "at_most": atMost,
-				"last": fmt.Sprint(state.toValue(state.cellRange.last)),
+				"block_end": fmt.Sprintf(blockEnd, state.step-1, lastValue), "last": fmt.Sprint(lastValue),
 			}),
 			).QueryRow(func(row pgx.Row) error {
 				var isOccupied bool
