@@ -116,10 +116,16 @@ func (c *StateCatalog) getChecks() *handOverChecks {
 	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return slices.Contains(guardSettings, name) })
 	checks := &handOverChecks{code: code, learned: learned, customNames: names}
 	// A custom setting that was never assigned and one that was reset must give the same result.
+	// An extension's settings are listed once the backend has loaded its library. Reading one by name can need a privilege, so the
+	// last branch takes them from the server's list. That is slow, and its one-time filter omits it unless one of lateNames is listed.
+	lateNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(code.ListedNames, name) })
 	fingerprintSQL := `SELECT pg_catalog.md5(pg_catalog.string_agg(CASE WHEN pg_catalog.current_setting(name, true) OPERATOR(pg_catalog.<>) ''
 			THEN name OPERATOR(pg_catalog.||) pg_catalog.current_setting(name, true) END, '|'))
 		FROM (SELECT pg_catalog.unnest(` + pg.QuoteLiteral("{"+strings.Join(append([]string{"role", "session_authorization"}, code.ListedNames...), ",")+"}") + `::pg_catalog.text[])
-		UNION ALL SELECT name FROM pg_catalog.unnest(` + EncodeTextArray(names) + `) AS name WHERE ` + isUnlistedSettingSQL + `) AS names (name)`
+		UNION ALL SELECT name FROM pg_catalog.unnest(` + EncodeTextArray(names) + `) AS name WHERE ` + isUnlistedSettingSQL + `
+		UNION ALL SELECT name FROM pg_catalog.pg_show_all_settings() WHERE source OPERATOR(pg_catalog.=) 'session'
+			AND context OPERATOR(pg_catalog.=) 'user' AND pg_catalog.strpos(name, '.') OPERATOR(pg_catalog.>) 0
+			AND EXISTS (SELECT FROM pg_catalog.unnest(` + EncodeTextArray(lateNames) + `) AS name WHERE NOT ` + isUnlistedSettingSQL + `)) AS names (name)`
 	if code != cellcode.Unknown && code.Risks&cellcode.RiskSettings != 0 {
 		checks.fingerprint = NewInternalStatement(fingerprintSQL)
 	}
