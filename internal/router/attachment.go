@@ -75,13 +75,17 @@ func (a *attacher) attachBackend(info *sqlscan.Statement) error {
 }
 
 func (e *exchange) sendPrelude() {
-	for index, statement := range e.transaction.prelude {
-		source := originRouter
-		if index == 0 && e.transaction.isExplicit() {
-			source = originBegin
-		}
-		e.sendInternal(statement, noArguments, source)
+	for index := range e.transaction.prelude {
+		e.sendPreludeStatement(index)
 	}
+}
+
+func (e *exchange) sendPreludeStatement(index int) {
+	source := originRouter
+	if index == 0 && e.transaction.isExplicit() {
+		source = originBegin
+	}
+	e.sendInternal(e.transaction.prelude[index], noArguments, source)
 }
 
 func (a *attacher) waitForBackend(info *sqlscan.Statement) error {

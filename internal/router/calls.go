@@ -66,6 +66,9 @@ func (tr *translator) checkCalls(info *sqlscan.Statement, sql string, arguments 
 		return tr.failStatement(addHint(newError(pgerrcode.FeatureNotSupported, "the statement calls a function that assigns %s, which the router cannot follow", sqlscan.TenantSetting),
 			"Name the tenant with SET, or with set_config in the statement itself."))
 	}
+	if err := tr.guard.checkRoleReset(info, sql, effects); err != nil {
+		return err
+	}
 	if err := tr.checkTableLookup(info, sql, arguments); err != nil {
 		return err
 	}

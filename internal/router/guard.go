@@ -37,6 +37,8 @@ type guardState struct {
 	assignsSessionTenant bool
 	// hidesOtherTenant means that the backend was attached with session-level values that can be another tenant's. The end of a transaction can reveal them.
 	hidesOtherTenant bool
+	// hasCommittedRestriction means that the restricted role is the session's, also after a routine's COMMIT or ROLLBACK.
+	hasCommittedRestriction bool
 }
 
 // lockState is a transaction's use of its tenant's admission lock, for which a seal waits. spec/admission_lock.pml is the model.
@@ -64,7 +66,7 @@ func (g *guardState) recordCommit() {
 
 // recordRollback follows an error or a statement that can undo the assignments of a guard.
 func (g *guardState) recordRollback() {
-	g.hasSettings, g.sessionTenant = false, ""
+	g.hasSettings, g.sessionTenant, g.hasCommittedRestriction = false, "", false
 	g.distrustLock()
 }
 

@@ -1,11 +1,20 @@
 package router
 
 import (
+	"fmt"
+	"regexp"
+	"slices"
 	"strconv"
 
+	"github.com/jackc/pgerrcode"
+
 	"github.com/cellshift/cellshift/internal/router/pool"
+	"github.com/cellshift/cellshift/internal/schema/cellcode"
 	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
+
+// tableUsePattern matches each statement or code block that can read or write a table without calling a function.
+var tableUsePattern = regexp.MustCompile(`(?i)\b(from|table|insert|update|merge|truncate|copy|execute)\b`)
 
 // needsRestriction reports whether the transaction must run in its login's restricted role, as it would on a direct connection.
 // A backend has the login's own role, so a tenant's request needs no statement for this.
@@ -26,12 +35,44 @@ func (g readGuard) sendRestriction(info *sqlscan.Statement, isIrreversible bool)
 	if g.requestAttempt.isGuarded && !canCommit {
 		return nil
 	}
+	if canCommit && !t.startsTransaction() && !t.guard.hasCommittedRestriction && g.allowsPipelinedTransactionControl() {
+		// The assignment could only commit together with the earlier statements of the pipeline.
+		failure := newError(pgerrcode.FeatureNotSupported, "without a tenant, a guarded role's statement that can end transactions must be the first of its pipeline")
+		return g.failStatement(addHint(failure, "Send it in a request of its own, or inside BEGIN and COMMIT if it does not end transactions."))
+	}
 	g.sendRoleAssignment(!canCommit)
 	if !canCommit || !t.startsTransaction() {
 		return nil
 	}
 	g.sendSync()
-	return g.receiveResponses()
+	err := g.receiveResponses()
+	t.guard.hasCommittedRestriction = err == nil
+	return err
+}
+
+// allowsPipelinedTransactionControl reports whether the server lets a routine end a transaction that an earlier statement of its pipeline has begun.
+func (g readGuard) allowsPipelinedTransactionControl() bool {
+	const firstRefusingVersion = 18
+	var majorVersion int
+	_, err := fmt.Sscanf(g.backend.Parameters.Values["server_version"], "%d", &majorVersion)
+	return err != nil || majorVersion < firstRefusingVersion
+}
+
+// checkRoleReset fails a restricted statement that can use a table after a reset of the role, which leads to the backend's own role.
+// effects are those of findCallEffects. A trigger's reset does not count, because one such trigger would fail the writes to every table.
+func (g readGuard) checkRoleReset(info *sqlscan.Statement, sql string, effects cellcode.CallEffects) error {
+	if !slices.ContainsFunc(effects.ResetSettings, isRoleSetting) || !g.needsRestriction() {
+		return nil
+	}
+	catalog, hasOwnReset := &g.group.Catalog, slices.ContainsFunc(info.ResetSettings, isRoleSetting)
+	callsUnrestrictedCode := slices.ContainsFunc(sqlscan.ListCalledFunctions(sql, g.settings.parameters.HasBackslashEscapes), func(name string) bool {
+		return hasOwnReset && catalog.HasFunction(name) || slices.ContainsFunc(catalog.GetCallEffects()[name].ResetSettings, isRoleSetting)
+	})
+	if !callsUnrestrictedCode && (!hasOwnReset || !tableUsePattern.MatchString(sql)) {
+		return nil
+	}
+	failure := newError(pgerrcode.FeatureNotSupported, "without a tenant, a guarded role cannot run code that resets the role, because the router cannot restore the restricted role")
+	return g.failStatement(addHint(failure, "Name a tenant, or connect with options='-c role=none' to bypass the guard."))
 }
 
 func (g readGuard) sendRoleAssignment(isLocal bool) {

@@ -3,6 +3,7 @@ package router
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/wire"
@@ -188,9 +189,32 @@ func (g readGuard) guardAllTransactions(canRestart bool) {
 	sendControl(true, commitStatement)
 	// The string's ROLLBACK needs a transaction.
 	sendControl(t.isStarted(), beginStatement)
-	if !t.isStarted() {
-		g.sendPrelude()
+	if t.isStarted() {
+		return
 	}
+	for index, statement := range t.prelude {
+		g.sendPreludeStatement(index)
+		for _, sql := range g.formatGuardRestoration(statement.SQL) {
+			g.sendInternal(pool.NewInternalStatement(sql), noArguments, originRouter)
+		}
+	}
+}
+
+// formatGuardRestoration returns the statements that repeat the assignments of guardAllTransactions, if sql of the prelude resets them.
+// They must follow it directly, since the string can roll back to a later savepoint of the prelude.
+func (g readGuard) formatGuardRestoration(sql string) []string {
+	info := sqlscan.AppendStatements(nil, g.settings.maskText(sql), g.settings.parameters.HasBackslashEscapes)[0]
+	var values map[string]string
+	switch tenant := g.transaction.tenant; {
+	case tenant == nil && isRoleSetting(info.Argument):
+		values = map[string]string{"role": g.backend.RestrictedRole}
+	case tenant != nil && info.Flags.Has(sqlscan.FlagDefault):
+		values = map[string]string{
+			sqlscan.TenantSetting: string(tenant.Key), "cellshift.checked_tenant": string(tenant.Key),
+			"cellshift.max_wait_ms": strconv.FormatInt(g.getMaxWaitMilliseconds(false), 10),
+		}
+	}
+	return pool.FormatSetStatements(values, info.Flags.Has(sqlscan.FlagLocal))
 }
 
 // sendQueryAdmission queues the full check and freezeGuard without an Execute, so that the Query which follows commits as usual.
