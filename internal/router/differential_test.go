@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -23,6 +24,8 @@ import (
 const (
 	differentialClientCount = 9
 	differentialStepCount   = 120
+	// differentialTimeout only ends a hang. With the race detector on a busy machine, the episodes take longer than a fixture lasts.
+	differentialTimeout = 10 * time.Minute
 
 	// observationSQL shows every kind of session state. In these statements, # stands for the client's number and ? for a random one.
 	observationSQL = `SELECT current_user, current_setting('work_mem'), current_setting('search_path'), current_setting('TimeZone'),
@@ -214,6 +217,9 @@ func TestRandomSessionsEqualDirectConnections(t *testing.T) {
 // runDifferentialTest has no stateful function for seed 0, which selects the cheapest hand-over.
 func runDifferentialTest(t *testing.T, seed uint64) {
 	f := newFixture(t, withPoolSize(3, 3))
+	ctx, cancel := context.WithTimeout(t.Context(), differentialTimeout)
+	defer cancel()
+	f.ctx = ctx
 	reference, role := pgtest.NewDatabase(t), f.cells[0].Name+"_other"
 	pgtest.Exec(t, reference.AppDSN, schemaSQL)
 	f.executeSQL(f.admins[0], fmt.Sprintf("CREATE ROLE %[1]s; GRANT %[1]s TO app", role))
@@ -245,7 +251,7 @@ func runDifferentialTest(t *testing.T, seed uint64) {
 			return nil
 		})
 	}
-	require.Eventually(t, func() bool { return episodeCount.Load() > differentialClientCount*differentialStepCount/3 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return episodeCount.Load() > differentialClientCount*differentialStepCount/3 }, differentialTimeout, time.Millisecond)
 	f.beginMove()
 	// As a mover does. A freeze does not wait for a transaction that wrote before the export, so the copy could miss its commit.
 	require.NoError(t, fence.WaitForWriters(f.ctx, f.admins[0], lease, f.schemas[0], nil))

@@ -88,10 +88,13 @@ func TestBackendLostBeforeTheStatementIsReplaced(t *testing.T) {
 	require.Equal(t, "3", f.queryText(idle, counterSQL))
 }
 
+// loginBufferTimeout is for a test that waits for BufferTimeout to expire, and also needs a login to a cell within it.
+const loginBufferTimeout = 5 * time.Second
+
 func TestStatementWaitsForRestartingCell(t *testing.T) {
 	f, server := newServerFixture(t, pgtest.Options{})
 	conn := f.connectClient("app@1")
-	f.startRouter(func(config *router.Config) { config.BufferTimeout = 200 * time.Millisecond })
+	f.startRouter(func(config *router.Config) { config.BufferTimeout = loginBufferTimeout })
 	expiring := f.connectClient("app@1")
 	require.NoError(t, server.Crash(f.ctx))
 	result := f.startSQL(conn, incrementSQL)
@@ -129,7 +132,7 @@ func TestRouterLeavesDeposedPrimaryThatStillRuns(t *testing.T) {
 func TestCellTLS(t *testing.T) {
 	certificate, certificatePath := createCertificate(t)
 	f, server := newServerFixture(t, pgtest.Options{}, func(config *router.Config) {
-		config.CellTLS, config.BufferTimeout = pool.TLSOptions{Mode: "require"}, 200*time.Millisecond
+		config.CellTLS, config.BufferTimeout = pool.TLSOptions{Mode: "require"}, loginBufferTimeout
 	})
 	_, err := f.tryConnect("app@1")
 	require.ErrorContains(t, err, "server refused TLS")
@@ -152,7 +155,7 @@ func TestCellTLS(t *testing.T) {
 	// Without options of its own, a router verifies the server as the cell's address says.
 	startRouterWithRoot := func(path string) {
 		f.authority.setCellTLS("verify-full", path)
-		f.startRouter(func(config *router.Config) { config.BufferTimeout = 200 * time.Millisecond })
+		f.startRouter(func(config *router.Config) { config.BufferTimeout = loginBufferTimeout })
 	}
 	startRouterWithRoot("system")
 	_, err = f.tryConnect("app@1")
@@ -171,7 +174,9 @@ func (a *fakeAuthority) setCellTLS(mode, rootCertificate string) {
 }
 
 func TestSubstituteOfTheDefaultCellRunsNothingWithoutATenant(t *testing.T) {
-	f := newFixture(t, func(config *router.Config) { config.DefaultCell, config.BufferTimeout = cellNames[0], time.Second })
+	f := newFixture(t, func(config *router.Config) {
+		config.DefaultCell, config.BufferTimeout = cellNames[0], loginBufferTimeout
+	})
 	conn := f.connectClient("app")
 	f.executeSQL(f.admins[1], "ALTER DATABASE "+f.cells[0].Name+" ALLOW_CONNECTIONS false")
 	f.executeSQL(f.admins[0], terminateBackendsSQL)
