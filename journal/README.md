@@ -14,6 +14,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Index builds after the load](index-builds.md)
 - [Progress and plans](progress.md)
 - [The WAL of a purge](purge-wal.md)
+- [How a transfer recognises the rows that it has written](rows-of-own-transaction.md)
 - [The round ledger](round-ledger.md)
 - [The round loop](round-loop.md)
 - [The interval between rounds](round-pacing.md)
@@ -148,6 +149,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Text in databases that are not UTF8](database-encodings.md)
 - [Running real servers for tests and `local up`](local-cluster.md)
 - [Migrations while copies exist](migrate.md)
+- [The order of a migration's runs](migration-order.md)
 - [Comparing what clients can observe](schema-comparison.md)
 - [Provisioning a cell](provisioning.md)
 - [Listing the fleet's processes](process-list.md)
@@ -157,6 +159,10 @@ Each file records one design decision: the problem, the options with their measu
 
 - [The baseline](baseline.md)
 - [The duration of CI](ci-duration.md)
+- [Intermittent tests](intermittent-tests.md)
+- [Every full run of CI](ci-runs.md)
+- [The independent cases, run on 5283d7e7](independent-cases.md)
+- [What the documents promise since b444a288](promises-since-b444a288.md)
 - [What the fixes cost](cost-of-fixes.md)
 - [The fault harness](fault-harness.md)
 - [The published figures](figures.md)

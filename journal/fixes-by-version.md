@@ -32,9 +32,24 @@ Lost data and wrong answers:
 - A cutover could follow a failed `move cutover --timeout`.
 - The hint of a refused global deletion proposed a cascade that deletes the tenant.
 - Routers connected with `sslmode=prefer` to a cell that was added with a stricter mode, and misread PgBouncer's users file.
+- After the target's transaction counter had wrapped around, a move could delete a resident's `shared` row, or fail on a healthy one.
+- DDL that spanned a cutover stayed on the old cell, as did a load that disabled triggers during the freeze.
+- A login event trigger made a move round floating-point values, and routers discarded its settings. With `event_triggers = off`, the old cell accepted writes to a new table.
+- `cellshift migrate` replicated the migrated home to unmigrated cells, repeated a write on the home for each cell, and discarded its standard input. An aborted isolation registered a cell that had missed a migration.
+- A `local` table that became a partition during a move was not copied.
+- After a change of tenant, a standby read missed the client's own write, and a committed write was repeated. `53200` and `40001` could follow a commit.
+- An unnamed statement changed its types between backends, and a repeated request read the `currval` of its refused attempt.
+- The Django and Rails recipes could use a connection of another tenant.
+- `cell remove` dropped preserved rows, and a backup of an emptied authority replaced a good file.
+- `cell add` sent a cell's stored password to another server, and its dry run took the fence from the registered role.
+- The audit log showed an unfinished call as `ok`, and an audit without rounds passed unequal copies.
 
 Outages and hangs:
 
+- After an abort or a purge, the next move to that cell could verify in quadratic time.
+- A login trigger that writes, a read-only default, or an implicit cast from `uuid` or `integer` to `text` blocked a move. `timezone` in a DSN caused false mismatches.
+- A `NOT ENFORCED` foreign key refused global deletions.
+- A dead router delayed a cutover repeatedly while a controller was slow, and a paused move showed its last retry.
 - Behind 200 routers a cell collapsed without a move, because routed requests read its lock table and each router analysed its code.
 - Routers' reports multiplied at a slow controller.
 - The mover's `ANALYZE` lowered the residents' statistics, and the tenant lacked statistics at the cutover.

@@ -1,6 +1,6 @@
 # Intermittent tests
 
-**Problem.** About three of ten full runs of CI passed, and each of the others failed in another test. This covers the Go tests.
+**Problem.** About three of ten full runs of CI passed, and each of the others failed in another test.
 
 ## Causes
 
@@ -41,3 +41,17 @@ Threads were paused at random for 20 ms to 1.2 s, with about eight clusters on s
 | Changed | Twelve tests that the changes affect | 15, race detector | 1 | 24 |
 
 After its fix, that test passed 3 of 3 runs of the same kind. One run of a test shows little about a failure rate of a few percent. The other packages did not run under pauses.
+
+## Scripts
+
+721 of the 732 scripts of 5283d7e7 ran once under the same pauses. Three failed.
+
+| Script | Cause | Change |
+|---|---|---|
+| `paused-mover-stops-global-replicas`, `restore-commits-cutover-without-sequences` | They polled for a state that lasts 100 ms. | These and five others of that kind stop the mover at a failpoint. None failed in ten runs each. |
+| `exception-handler-hides-sealed-sequence` | Unexplained: its cutover did not succeed within 60 s, and the script discarded the reason. It did not recur in ten runs. | It prints the reason. |
+
+`cutover-exceeds-connection-reserve` samples a peak, so its expected failure can pass. It is now in `intermittent/`.
+
+Two tests of the router failed once each on a machine with a load average of 200. `TestRandomSessionsEqualDirectConnections` took its fixture's whole 120 s, and now has ten minutes.
+`TestSubstituteOfTheDefaultCellRunsNothingWithoutATenant` needed a login within a buffer timeout of 1 s. It and two tests with 0.2 s now have 5 s.

@@ -1,0 +1,44 @@
+# The independent cases, run on 5283d7e7
+
+Independent tests of b444a288 left 106 scripts, each of which fails there. 5283d7e7 had reworked much of that code, so all were run once on it, on PostgreSQL 18, with the declarations that it requires.
+**92 still failed, 6 passed, and 8 failed in their set-up.**
+
+## Passed
+
+The causes are by reading, since the changes between the two commits are not separate.
+
+| Case | Why | Test |
+|---|---|---|
+| The owner cannot add a partition to a `shared` table | The trigger function that lacked a grant went with [the tracking of creators](../docs/shared-rows.md#unreferenced-rows). | `shared-rows/owner-cannot-add-partition-to-shared-table` |
+| A dropped sequence returns after an aborted move | `guard_new_sequence` exhausts a sequence that a mover creates, so the next move drops it. | `sequences/dropped-sequence-returns-after-aborted-move` |
+| A role's name in another encoding stops heartbeats | `report_limit.go` makes each reported text valid UTF-8. | `operations/role-name-in-other-encoding-stops-heartbeats` |
+| SIGTERM ends a running `COPY` | The router's drain | `router/sigterm-ends-running-copy` |
+| 100,000 references to `immutable` rows stall the copy | Such a table is copied whole by default. `copy: referenced` was not tried. | None |
+| 95,000 referenced `local` rows prevent a cutover | The drain's limit rises. The third attempt committed, after a pause of 1.6 s. | None |
+
+## Failed in the set-up
+
+Seven lacked a declaration or an option that is now required, or relied on a request that outlasts `move cutover --timeout`. With those changes, each showed its bug, except that the aborted isolation got a Go test instead.
+The eighth, a global deletion after a wraparound, uses a trigger that is now refused.
+
+## Still open
+
+The [README](../README.md#known-issues) and [the other known issues](../docs/known-issues.md) list them, and [bugs/](bugs) has those that were fixed since.
+Each open loss and wrong answer has a script with a marker, except for a migration's second connection that ignores `PGOPTIONS`.
+
+These open hangs have no test in the project yet, because their scripts take minutes, or need mounts or packet filters:
+a full former source, a statement that crashes the target, a large spool at an abort, a neighbour's transaction at the WAL budget, a silent replication connection, the last WAL sender, half-open connections between controllers,
+a refused token, a distant client, a restarted cell without a free connection, a deep tree, the repeated copy of `immutable` rows, and a bulk update of global rows.
+
+## What 5283d7e7 itself left open
+
+- Its README listed two wrong answers of pooled sessions, and four more outside the guarantees' assumptions. 31 scripts had a marker.
+- Without a test: a neighbour's `TRUNCATE` restarts a purge or an abort; a neighbour's cascaded deletion aborts an attempt under a synchronous standby; writers queue for MultiXact buffers behind 200 routers; `tenancy infer` can draft a wrong `any_of`.
+- These limits entered its documents after a failing run: a write of 6 s beside two unthrottled moves, a write above 5 s at a cutover near capacity, the MultiXact buffers, and 2 to 3 s of recovery after a restart of all routers.
+  [The list of promises](promises-since-b444a288.md) has the others.
+- `TestUpgradeLeavesSuperuser` and `TestTriggerCachesFewPlansPerTable` had each failed once, without a known cause.
+
+## New finds
+
+Three further testers, all models, tested 5283d7e7 for 45 minutes each, and found 20 bugs: three losses, and otherwise mostly repeated IDs and reads of old copies.
+Their checkers saw about 190,000 requests, 150 cutovers and three live upgrades from b444a288, with no lost write. The machine was overloaded, so they checked no time limit. None ran 200 routers or filled a disk.
