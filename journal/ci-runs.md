@@ -1,0 +1,6 @@
+# Every full run of CI
+
+Each run is `.ci/run` on a fresh clone, on 32 cores. Before these, about three of ten had passed; [the causes](intermittent-tests.md) were different tests each time.
+
+| Commit | Result | Minutes | Beside it |
+|---|---|---|---|
