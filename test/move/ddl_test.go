@@ -247,11 +247,11 @@ func TestMoveIsNotReadyBeforeItHasNoticedEarlierDDL(t *testing.T) {
 	t.Parallel()
 	cluster := startEventCluster(t, stagingSchemaSQL)
 	cluster.ArmFailpoint("mover-1", "catalog/skip-periodic-check", "enable")
-	cluster.ArmFailpoint("mover-1", "phase/after-copying", "stop")
+	cluster.ArmFailpoint("mover-1", "phase/after-copying", "block") // A suspended mover can lose its lease, and then reads the catalog anew.
 	cluster.MustRun("move", "start", tenant, "--to", "cell-2", "--cutover", "manual")
-	cluster.WaitForSuspension("mover-1")
+	cluster.WaitForFailpoint("phase/after-copying")
 	cluster.ExecOnCells("ALTER TABLE staging ADD title text")
-	cluster.Resume("mover-1")
+	cluster.DisarmFailpoint("mover-1", "phase/after-copying")
 	cluster.WaitForPhase(tenant, cellshiftv1.Phase_PHASE_READY)
 	require.Positive(t, countRestarts(cluster))
 }
