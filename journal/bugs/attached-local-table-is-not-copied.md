@@ -7,6 +7,7 @@
 **Fix.** The digest counts the omitted tables that have become partitions. The mover then reads the catalog again, and verifies the table as after any attachment of rows.
 
 My first version also counted their names. A test of that still lost the rows, and was wrong: a rule follows a renamed table, so the table stays `local`.
+An independent test later reported the same case. A new move after the rename also leaves those rows on the source, as the rule says.
 
 **Cost.** One index lookup per `local` table in each check of the catalog.
 

@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/schema/cellcode"
 	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
@@ -104,10 +106,10 @@ func (g *Group) readLoginState() (LoginState, error) {
 	return state, nil
 }
 
-// readTriggerState examines a new backend. The server lists no custom setting, so it asks for customNames and for those in the triggers' text.
+// readTriggerState examines a new backend. The server lists no custom setting, so it asks for customNames and for those in the triggers' text if its role can read that.
 func (b *Backend) readTriggerState(customNames []string) (state LoginState, err error) {
-	sources, err := b.Query(loginSessionSQL + "SELECT prosrc FROM " + cellcode.LoginTriggersSQL)
-	if err != nil || len(sources) == 0 {
+	sources, err := b.Query(loginSessionSQL + "SELECT prosrc FROM pg_proc WHERE oid IN (SELECT evtfoid FROM " + cellcode.LoginTriggersSQL + ")")
+	if !pg.HasCode(err, pgerrcode.InsufficientPrivilege) && (err != nil || len(sources) == 0) {
 		return state, err
 	}
 	customNames = slices.Clone(customNames)

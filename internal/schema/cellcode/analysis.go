@@ -28,8 +28,8 @@ const (
 	LockVersionSQL   = "(SELECT COALESCE(pg_catalog.sum(lock_increment)::pg_catalog.int8, 0) FROM cellshift.catalog_change)"
 )
 
-// LoginTriggersSQL follows FROM, and selects the application's enabled login triggers with their functions. It needs pg_catalog as the search_path.
-const LoginTriggersSQL = `pg_event_trigger JOIN pg_proc ON pg_proc.oid = evtfoid WHERE evtevent = 'login' AND evtenabled <> 'D' AND evtname <> 'cellshift_login'`
+// LoginTriggersSQL follows FROM, and selects the application's enabled login triggers. It needs pg_catalog as the search_path.
+const LoginTriggersSQL = `pg_event_trigger WHERE evtevent = 'login' AND evtenabled <> 'D' AND evtname <> 'cellshift_login'`
 
 const (
 	// sessionSQL gives the coordinator's session and a router's the same results.
@@ -42,7 +42,8 @@ const (
 			 (extract(epoch FROM clock_timestamp()) * 1000000)::int8
 		FROM (SELECT) AS singleton LEFT JOIN cellshift.catalog_version ON true`
 	// defaultsSQL covers the defaults and login triggers of a new session, which fire no event trigger, and a new installation of the fence, whose types have new OIDs.
-	defaultsSQL = `WITH login_triggers (description) AS (SELECT concat(pg_event_trigger.oid, evtenabled, prosrc) FROM ` + LoginTriggersSQL + `)
+	// A router runs it as the application's role, which may be unable to read pg_proc.
+	defaultsSQL = `WITH login_triggers (description) AS (SELECT concat(oid, evtenabled, evtfoid) FROM ` + LoginTriggersSQL + `)
 		SELECT hashtext(concat(to_regnamespace('cellshift')::oid, ' ', string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole),
 			(SELECT string_agg(description, '' ORDER BY description) FROM login_triggers))), EXISTS (TABLE login_triggers)
 		FROM pg_db_role_setting WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND `
