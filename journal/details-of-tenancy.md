@@ -395,8 +395,8 @@ A sequence jumps to its new share. `cell add` and `tenancy apply` print their ju
 - A `key` sequence, or one whose value a default transforms, stays within `integer`, and within the width of `lpad` or `to_char`.
 - A column's sequence may have another name on each cell, as after a table's renaming. A single partition's sequence needs the same name.
 - Sequences of `reference`, `local` and unclassified tables, and `CYCLE` sequences, are left alone.
-- When less than 1/64 of a sequence's range is left, cells that are far behind keep their position and get their own limits back instead of
-  overflowing early, and the controller logs a warning. Convert the column to `bigint`.
+- When less than 1/64 of a sequence's range is left, `cell add` refuses a cell that is far behind. The other cells get shares until the range ends,
+  and then `2200H`, and the controller logs a warning. Convert the column to `bigint`.
 
 The authority stores all shares in one compressed etcd value, which has room for about 40,000 sequences.
 

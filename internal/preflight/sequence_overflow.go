@@ -12,8 +12,18 @@ import (
 	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
-// CheckFirstIDRanges refuses a new cell whose shares would exceed the range of an undeclared integer column that can hold their IDs.
+// CheckFirstIDRanges refuses a new cell whose shares would exceed the range of an undeclared integer column that can hold their IDs,
+// or that would get no share of a sequence.
 func CheckFirstIDRanges(ctx context.Context, store idrange.Store, name domain.CellName, dsn domain.DSN, schema *tenancy.Schema) ([]*cellshiftv1.Problem, error) {
+	exhaustedNames, err := idrange.ListExhaustedSequences(ctx, store, name, dsn, schema)
+	if err != nil {
+		return nil, err
+	}
+	if len(exhaustedNames) > 0 {
+		return []*problem{newBlocker("sequences",
+			fmt.Sprintf("too little of the range of %s is left for a share, so cell %s would repeat the IDs of other cells", strings.Join(exhaustedNames, ", "), name),
+			"on every cell, widen each such sequence and the columns that hold its values, or give it CYCLE if its values may repeat")}, nil
+	}
 	columns := idrange.ListUnnamedReferences(schema)
 	if len(columns) == 0 {
 		return nil, nil

@@ -30,7 +30,7 @@ const (
 	narrowGapDivisor        = 32
 	minNarrowIDRangeDivisor = 256
 	maxIDRangeDivisor       = 8
-	// A sequence with less than 1/exhaustionDivisor of its range left is exhausted.
+	// A sequence with less than 1/exhaustionDivisor of its range left is exhausted for a cell that has no range of it.
 	exhaustionDivisor = 64
 	// A guessed limit applies while more than 1/guessedLimitDivisor of its range is left, and moves may use all but 1/guessedOrderDivisor.
 	guessedLimitDivisor = 1024
@@ -68,6 +68,8 @@ type allocationEntry struct {
 	Lowest   ordinal `json:"lowest,omitempty"`
 	// Columns has each column that a sequence of this name supplies, with the first cell on which it did.
 	Columns map[columnKey]domain.CellName `json:"columns,omitempty"`
+	// FormerName is the name from which a cell has renamed the sequence, and which the other cells may still use.
+	FormerName string `json:"former_name,omitempty"`
 }
 
 // allocation is what the ledger decided for one cell.
@@ -80,6 +82,8 @@ type allocation struct {
 	decreasingNames []string
 	// exhaustedNames are the sequences that need a share and cannot get one.
 	exhaustedNames []string
+	// hasOtherCells makes an exhausted sequence keep its limits, since the values beyond them are those of other cells.
+	hasOtherCells bool
 	// overflowingNames are the sequences whose new share is close to their guessed limit, or beyond it.
 	overflowingNames []string
 	// retained has the sequences that keep their valid share.
@@ -123,6 +127,7 @@ func (l *allocationTable) allocateIDRanges(surveys []*survey) (allocations []all
 	for _, current := range surveys {
 		current.holder = l.recordServerStart(current)
 		invalidatedIDRanges = l.recordColumns(current) || invalidatedIDRanges
+		l.recordRenamings(current)
 		_, isKnownCell := l.CellIndexes[current.cellName]
 		for _, state := range current.sequences {
 			entry := l.getEntry(state)
@@ -141,7 +146,7 @@ func (l *allocationTable) allocateIDRanges(surveys []*survey) (allocations []all
 	lowerBounds, columnBounds := map[sequenceKey]ordinal{}, map[columnKey]ordinal{}
 	for _, current := range surveys {
 		previousColumnBounds := maps.Clone(columnBounds)
-		result := allocation{cellIndex: l.getCellIndex(current.cellName)}
+		result := allocation{cellIndex: l.getCellIndex(current.cellName), hasOtherCells: l.hasOtherCells(current.cellName)}
 		for _, state := range current.sequences {
 			entry := l.getEntry(state)
 			precedingBound := lowerBounds[state.sequenceKey]
@@ -364,7 +369,7 @@ func (e *allocationEntry) grantIDRange(state *sequence, lowerBound ordinal, requ
 	limit := e.getKnownLimit(state)
 	remaining := getDistance(e.High, limit)
 	// A cell with ample room of its own is not made to overflow early because of another cell's IDs.
-	isExhausted := remaining < getDistance(state.declared.Start, limit)/exhaustionDivisor && remaining < getDistance(state.position, limit)/2
+	isExhausted := !state.hasRange() && remaining < getDistance(state.declared.Start, limit)/exhaustionDivisor && remaining < getDistance(state.position, limit)/2
 	size := e.getIDRangeSize(state)
 	if (isExhausted && !e.isWide(state)) || size/state.step < minStepCount {
 		return cellRange{}, false

@@ -57,8 +57,17 @@ func (decided allocation) listChanges(current *survey) (changes []limitChange) {
 			changes = append(changes, limitChange{state.name, false, state.formatIDRangeLimits()})
 		}
 	}
+	for _, state := range current.sequences {
+		switch {
+		case !slices.Contains(decided.exhaustedNames, state.name) || !slices.Contains(current.limitedNames, state.name):
+		case !decided.hasOtherCells || !state.hasAppliedLimits:
+			changes = append(changes, newRestoration(state.name))
+		case !state.isMarkedExhausted:
+			changes = append(changes, limitChange{state.name, false, fmt.Sprintf(`UPDATE cellshift.sequence_limit SET is_exhausted = true WHERE relation = %s::regclass`, pg.QuoteLiteral(state.name))})
+		}
+	}
 	for _, name := range current.limitedNames {
-		if slices.Contains(decided.exhaustedNames, name) || !current.supplyingNames[name] {
+		if !current.supplyingNames[name] {
 			changes = append(changes, newRestoration(name))
 		}
 	}
@@ -76,13 +85,14 @@ func (s *sequence) formatIDRangeLimits() (script string) {
 		first, last := s.toValue(s.declared.First), s.toValue(s.declared.Last)
 		script = fmt.Sprintf(`SELECT cellshift.record_declared_limits(%s, %d, %d, %d);`, name, min(first, last), max(first, last), s.toValue(s.declared.Start))
 	}
-	return script + fmt.Sprintf(`SELECT cellshift.apply_share(%[1]s); INSERT INTO cellshift.sequence_column SELECT DISTINCT unnest(%[2]s::text[]), %[1]s
+	return script + fmt.Sprintf(`SELECT cellshift.apply_share(%[1]s); UPDATE cellshift.sequence_limit SET granted_name = %[1]s WHERE relation = %[1]s::regclass;
+		INSERT INTO cellshift.sequence_column SELECT DISTINCT unnest(%[2]s::text[]), %[1]s
 		ON CONFLICT (column_key) DO UPDATE SET sequence_name = excluded.sequence_name`, name, pg.QuoteArray(s.columns))
 }
 
 func applyAllocation(ctx context.Context, current *survey, decided allocation) error {
 	if len(decided.exhaustedNames) > 0 {
-		slog.WarnContext(ctx, "sequences have no unused range left, so their IDs can collide; convert their columns to bigint",
+		slog.WarnContext(ctx, "sequences have no unused range left, so nextval will fail at the end of their shares, and IDs without a share can collide; convert their columns to bigint",
 			"cell", current.cellName, "sequences", decided.exhaustedNames)
 	}
 	if len(decided.overflowingNames) > 0 {

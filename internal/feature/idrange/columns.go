@@ -66,6 +66,9 @@ func (l *allocationTable) listLinkedEntries(state *sequence) (linked []*allocati
 // synchronizeEntries raises the entry of state and its linked entries to their highest Base and High. It must follow each change of an entry.
 func (l *allocationTable) synchronizeEntries(state *sequence) {
 	entries := append(l.listLinkedEntries(state), l.getEntry(state))
+	if former := l.findFormerEntry(state); former != nil {
+		entries = append(entries, former)
+	}
 	var base, high ordinal
 	for _, entry := range entries {
 		base, high = max(base, entry.Base), max(high, entry.High)

@@ -67,6 +67,7 @@ func RecordIDRanges(ctx context.Context, store Store, cellName domain.CellName, 
 			entry.GrantRequest, entry.GrantFirst = 0, 0
 		}
 		current.recordColumns(surveyed)
+		current.recordRenamings(surveyed)
 		for _, state := range surveyed.sequences {
 			current.getEntry(state).reconcileDeclaredLimits(state)
 			current.getEntry(state).recordSequence(state, false)

@@ -41,7 +41,11 @@ CREATE TABLE IF NOT EXISTS cellshift.sequence_limit (
     applied_max bigint NOT NULL,
     applied_start bigint NOT NULL,
     -- The most values that were drawn between two polls, if that is more than these limits allow. See DemandMeter.
-    demand bigint NOT NULL DEFAULT 0
+    demand bigint NOT NULL DEFAULT 0,
+    -- True if no range is left to replace these limits.
+    is_exhausted boolean NOT NULL DEFAULT false,
+    -- The sequence's name when it got its latest share, or '' before its first.
+    granted_name text NOT NULL DEFAULT ''
 );
 
 -- The values that each sequence has issued before the latest changes of its limits. A sign-up can insert such a value after the change.
@@ -101,9 +105,11 @@ $$;
 CREATE OR REPLACE FUNCTION cellshift.record_declared_limits(sequence_oid regclass, min_value bigint, max_value bigint, start_value bigint) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 #variable_conflict use_variable
+DECLARE
+    old_granted_name text;
 BEGIN
-    DELETE FROM cellshift.sequence_limit WHERE relation = sequence_oid;
-    INSERT INTO cellshift.sequence_limit SELECT seqrelid, nullif(min_value, type_min), nullif(max_value, type_max), start_value, seqmin, seqmax, seqstart
+    DELETE FROM cellshift.sequence_limit WHERE relation = sequence_oid RETURNING granted_name INTO old_granted_name;
+    INSERT INTO cellshift.sequence_limit SELECT seqrelid, nullif(min_value, type_min), nullif(max_value, type_max), start_value, seqmin, seqmax, seqstart, 0, false, coalesce(old_granted_name, '')
     FROM cellshift.declared_sequence WHERE seqrelid = sequence_oid;
 END
 $$;

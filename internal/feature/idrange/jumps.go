@@ -75,6 +75,20 @@ func ListOverflowingSequences(ctx context.Context, store Store, name domain.Cell
 	return names, nil
 }
 
+// ListExhaustedSequences returns the sequences of which the new cell name would get no share, if there are other cells. Like PlanJumps, it changes nothing.
+func ListExhaustedSequences(ctx context.Context, store Store, name domain.CellName, dsn domain.DSN, schema *tenancy.Schema) ([]string, error) {
+	current, err := readAllocations(ctx, store)
+	if err != nil || !current.hasOtherCells(name) {
+		return nil, err
+	}
+	surveyed, err := readSurvey(ctx, name, dsn, schema)
+	if err != nil {
+		return nil, fmt.Errorf("read sequences on cell %s: %w", name, err)
+	}
+	allocations, _ := current.allocateIDRanges([]*survey{surveyed})
+	return allocations[0].exhaustedNames, nil
+}
+
 func readAllocations(ctx context.Context, store Store) (current *allocationTable, err error) {
 	if err := store.Update(ctx, func(stored []byte) (_ []byte, err error) {
 		current, err = parseAllocations(stored)

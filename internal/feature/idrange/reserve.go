@@ -19,7 +19,7 @@ const hasLowReserveSQL = `
 		LATERAL (SELECT coalesce(first_value, CASE WHEN seqincrement > 0 THEN seqmin ELSE seqmax END)::numeric,
 			coalesce(last_value, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END)::numeric) AS bounds(first_bound, last_bound),
 		LATERAL (SELECT CASE WHEN is_limited THEN (last_bound - pg_sequence_last_value(seqrelid)) / (last_bound - first_bound) END) AS fractions(reserve)
-		WHERE is_limited AND (reserve * $1 < 1 OR NOT has_applied_limits))
+		WHERE is_limited AND (reserve * $1 < 1 AND seqrelid NOT IN (SELECT relation FROM cellshift.sequence_limit WHERE is_exhausted) OR NOT has_applied_limits))
 	SELECT CASE WHEN EXISTS (TABLE due) THEN EXISTS (
 		SELECT FROM due LEFT JOIN cellshift.list_sequence_users() ON relation = seqrelid
 		WHERE coalesce(age_seconds, 0) < CASE WHEN reserve * $2 < 1 THEN $3::float8 ELSE $4::float8 END) ELSE false END`

@@ -106,6 +106,10 @@ type sequence struct {
 	isIDRangeCurrent bool
 	// isIDRangeOccupied is true if a row has an ID in the unissued part of the share.
 	isIDRangeOccupied bool
+	// isMarkedExhausted is sequence_limit.is_exhausted.
+	isMarkedExhausted bool
+	// grantedName is the name that the sequence had when it got its current share, or empty.
+	grantedName string
 	// isBlocked is true if transactions prevent a change of the limits, so that a granted range would be wasted.
 	isBlocked bool
 }
@@ -117,9 +121,12 @@ func (s *sequence) hasIDRangeLimits() bool {
 	return s.hasAppliedLimits && !s.hasDumpedLimits && s.actual.First >= s.firstUsable && s.actual.Last == min(s.cellRange.last, s.declared.Last)
 }
 
+// hasRange is true if the cell has a share or an initial range of the sequence.
+func (s *sequence) hasRange() bool { return s.cellRange != cellRange{} || s.hasAppliedLimits }
+
 // canHaveDumpedLimits is true if Cellshift has never limited the sequence on this cell, and its last value is not that of a type.
 func (s *sequence) canHaveDumpedLimits() bool {
-	return s.cellRange == cellRange{} && !s.hasAppliedLimits && !slices.ContainsFunc([]int64{math.MaxInt16, math.MaxInt32, math.MaxInt64}, func(maxValue int64) bool {
+	return !s.hasRange() && !slices.ContainsFunc([]int64{math.MaxInt16, math.MaxInt32, math.MaxInt64}, func(maxValue int64) bool {
 		return s.declared.Last == sequenceKey{}.toOrdinal(maxValue) // The minimum of a descending sequence has the same ordinal.
 	})
 }

@@ -186,7 +186,7 @@ func (s *survey) findSequence(key sequenceKey) *sequence {
 }
 
 func (s *survey) queueLimitRead(batch *pgx.Batch) {
-	batch.Queue(`SELECT name, seqincrement < 0, seqmin, seqmax, seqstart, min_value, max_value, start_value, has_applied_limits, first_usable_value, demand
+	batch.Queue(`SELECT name, seqincrement < 0, seqmin, seqmax, seqstart, min_value, max_value, start_value, has_applied_limits, first_usable_value, demand, is_exhausted, granted_name
 		FROM (SELECT *, (pg_identify_object('pg_class'::regclass, seqrelid, 0)).identity AS name FROM cellshift.declared_sequence WHERE is_limited) AS limited
 		JOIN cellshift.sequence_limit ON relation = seqrelid
 		LEFT JOIN cellshift.usable_share ON sequence_name = name AND is_descending = (seqincrement < 0)`).Query(func(rows pgx.Rows) error {
@@ -196,13 +196,15 @@ func (s *survey) queueLimitRead(batch *pgx.Batch) {
 			hasAppliedLimits bool
 			firstUsable      *int64
 			demand           ordinal
+			isExhausted      bool
+			grantedName      string
 		)
 		_, err := pgx.ForEachRow(rows, []any{&key.name, &key.isDescending, &actual.min, &actual.max, &actual.start,
-			&declared.min, &declared.max, &declared.start, &hasAppliedLimits, &firstUsable, &demand}, func() error {
+			&declared.min, &declared.max, &declared.start, &hasAppliedLimits, &firstUsable, &demand, &isExhausted, &grantedName}, func() error {
 			s.limitedNames = append(s.limitedNames, key.name)
 			if state := s.findSequence(key); state != nil {
 				state.actual, state.declared = key.newLimits(actual.min, actual.max, actual.start), key.newLimits(declared.min, declared.max, declared.start)
-				state.hasAppliedLimits, state.demand = hasAppliedLimits, demand
+				state.hasAppliedLimits, state.demand, state.isMarkedExhausted, state.grantedName = hasAppliedLimits, demand, isExhausted, grantedName
 				if firstUsable != nil {
 					state.firstUsable = key.toOrdinal(*firstUsable)
 				}
