@@ -70,6 +70,9 @@ func upgradeCluster(t *testing.T, c *testcluster.Cluster, afterStep func()) {
 		c.Restart(node.Name)
 		c.MustRun("movers", "drain", node.Name, "--cancel")
 	}
+	// A rolling upgrade replaces the routers only after the cells' schemas.
+	waitForFormatVersion(c, 1)
+	waitForFormatVersion(c, 2)
 	for _, node := range c.ListNodes(local.RoleRouter) {
 		c.Restart(node.Name)
 		afterStep()
@@ -165,4 +168,21 @@ func TestUpgradeClaimsRecordedKeys(t *testing.T) {
 	pgtest.Exec(t, c.GetAppDSN(1), `INSERT INTO proj VALUES (6, 1)`)
 	waitForValue(t, c, c.GetAdminDSN(2), hasImportedProjectSQL)
 	requireRefusalOrSurvival(t, c, executeScript(t, connectNeighbour(t, c, ""), `INSERT INTO proj VALUES (5, 9); INSERT INTO label VALUES (900, 5, 9); DELETE FROM proj WHERE id = 5`))
+}
+
+func waitForFormatVersion(c *testcluster.Cluster, cellNumber int) {
+	const expectedVersion = 6
+	c.WaitUntil(func(ctx context.Context) error {
+		// The change to the cell's role ends the superuser's sessions.
+		conn, err := pg.Connect(ctx, c.GetAdminDSN(cellNumber))
+		if err != nil {
+			return err
+		}
+		defer pg.Close(conn)
+		var version int
+		if err := conn.QueryRow(ctx, "SELECT format_version FROM cellshift.installation").Scan(&version); err != nil || version >= expectedVersion {
+			return err
+		}
+		return fmt.Errorf("cell %d has format version %d, expected %d", cellNumber, version, expectedVersion)
+	})
 }
