@@ -27,7 +27,7 @@ const (
 				OR tgisinternal AND coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid) = CASE tgrelid WHEN member THEN parent ELSE child END)) AS triggers
 	WHERE (SELECT relkind FROM pg_class WHERE oid = member) = 'r'
 		AND NOT EXISTS (SELECT FROM cellshift.checked_foreign_key c WHERE (c.relation, c.link, c.version) = (member, description, triggers.version))`
-	// hasReplicaWriterSQL is true while a transaction is open that has counted a write in replica role: nextval keeps its lock until then.
+	// hasReplicaWriterSQL is true while a transaction is open that has counted a write in replica role: setval keeps its lock until then.
 	hasReplicaWriterSQL = `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = to_regclass('cellshift.replica_write_count')
 		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))`
 )

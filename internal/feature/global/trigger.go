@@ -87,8 +87,10 @@ BEGIN
         END IF;
         PERFORM ` + markDeletionSQL + `;
         -- The AFTER triggers of a statement follow all of its BEFORE triggers, so they log one number.
+        -- nextval would change the session's lastval. The clock separates concurrent statements, and the sequence keeps the order if the clock steps back.
         IF pg_trigger_depth() = 1 OR deletion_number IS NULL THEN
-            PERFORM set_config('cellshift.global_deletion_number', nextval('cellshift.global_deletion_number')::text, true);
+            PERFORM set_config('cellshift.global_deletion_number', setval('cellshift.global_deletion_number',
+                greatest(pg_sequence_last_value('cellshift.global_deletion_number') + 1, (extract(epoch FROM clock_timestamp()) * 1000000)::bigint))::text, true);
         END IF;
         RETURN OLD;
     END IF;

@@ -17,10 +17,14 @@ CREATE OR REPLACE FUNCTION cellshift.has_replica_writes() RETURNS boolean
 LANGUAGE sql RETURN (pg_sequence_last_value('cellshift.replica_write') > 0) IS TRUE;
 
 -- Returns false, which declines the trigger function's shortcut. This runs with the writer's search_path.
+-- nextval would change the session's lastval, so replica_write_count gets the transaction's ID, which no later transaction repeats.
 CREATE OR REPLACE FUNCTION cellshift.record_replica_write() RETURNS boolean
 LANGUAGE plpgsql AS $$
+DECLARE
+    transaction_id bigint := pg_catalog.pg_current_xact_id()::pg_catalog.text;
 BEGIN
-    FOUND := pg_catalog.nextval('cellshift.replica_write_count') IS NULL;
+    FOUND := CASE WHEN pg_catalog.pg_sequence_last_value('cellshift.replica_write_count') OPERATOR(pg_catalog.=) transaction_id THEN NULL
+        ELSE pg_catalog.setval('cellshift.replica_write_count', transaction_id) END IS NULL;
     IF NOT cellshift.has_replica_writes() THEN
         PERFORM pg_catalog.setval('cellshift.replica_write', pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::bigint);
     END IF;
