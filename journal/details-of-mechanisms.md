@@ -363,7 +363,7 @@ A cell with a copy installs no rules that take rows from that copy or give it un
 
 | Change | What the event triggers do |
 |---|---|
-| New partition | Fenced and logged from its first row. `cellshift.attached_partition` records whether it was empty. |
+| New partition | Fenced and logged from its first row. `cellshift.attached_partition` records whether it was empty. Its earlier rows count as a migration's write to each copy on the cell. |
 | New table with a default column, or one that replaces a fenced table by name | Fenced and logged from its first row |
 | New table with a rule in the file | Fenced from its first row. On a cell with a copy or a departed tenant, so is an unlisted one, by its foreign keys. |
 | Renamed or retyped column, renamed table | The trigger is regenerated in the migration's transaction. |
@@ -546,7 +546,7 @@ A search that finds no violation is recorded in `cellshift.checked_foreign_key`,
 
 | Event | Records |
 |---|---|
-| A write in replica role to any linked table, which advances `cellshift.replica_write_count` | All of the cell. No search is recorded while such a transaction is open, so each move from a cell that a subscription keeps writing reads every link's index. |
+| A write in replica role to any linked table, which changes `cellshift.replica_write_count` | All of the cell. No search is recorded while such a transaction is open, so each move from a cell that a subscription keeps writing reads every link's index. |
 | The foreign key's triggers, or the fence's triggers for replica role, are disabled, enabled or replaced | Those of that link |
 
 | Statement, as the role of `cell add` | Use |

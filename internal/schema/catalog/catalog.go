@@ -24,6 +24,7 @@ type Catalog struct {
 	// Fingerprints has, for each table's OID, a value that changes when the table is
 	// rewritten or truncated, or when its columns, their types, its partitions, its fence triggers
 	// or its foreign keys change, or when a write in replica role can have bypassed its link.
+	// It also differs after a column's rename has been reverted.
 	// A partition that was attached while it was empty changes nothing until it is truncated, rewritten, detached or dropped.
 	Fingerprints map[uint32]string
 	// KeyFingerprints is Fingerprints without the columns on which no other table depends. Those of its key, of its rule and of references to it remain.
@@ -142,6 +143,9 @@ func (catalog *Catalog) readFingerprints(ctx context.Context, querier pg.Querier
 	})
 	if err != nil {
 		return fmt.Errorf("read table fingerprints: %w", err)
+	}
+	if err := catalog.addRenameCounts(ctx, querier); err != nil {
+		return err
 	}
 	var replicaWriteTime string
 	if err := querier.QueryRow(ctx, "SELECT concat(("+replicaWriteSQL+"))").Scan(&replicaWriteTime); err != nil {

@@ -37,7 +37,9 @@ const (
 			SELECT relnamespace FROM relations UNION SELECT typnamespace FROM pg_type WHERE oid >= 16384 AND typtype IN ('e', 'd', 'r'))) contents(content)`
 	// attachedTablesFormat selects the partitions among the OIDs of an array. A local table that is attached takes the rule of its root.
 	attachedTablesFormat = `SELECT oid::text::xid FROM pg_class WHERE oid = ANY ('{%s}'::oid[]) AND relispartition`
-	fileSumSQL           = `(SELECT coalesce(sum(relfilenode::bigint), 0)::text FROM relations)`
+	// attachmentsFormat selects every recorded attachment, and so also shows a partition that has been dropped again. The array has the local tables.
+	attachmentsFormat = `SELECT relation::text::xid FROM ` + attachmentsTable + ` WHERE relation <> ALL ($1) OR relation = ANY ('{%s}'::oid[])`
+	fileSumSQL        = `(SELECT coalesce(sum(relfilenode::bigint), 0)::text FROM relations)`
 	// replicaWriteSQL selects the time from which no link counts as enforced, or NULL. It has no row on a cell without the fence.
 	replicaWriteSQL = `SELECT nullif(pg_sequence_last_value(oid), 0)::text::xid FROM pg_class WHERE relname = 'replica_write' AND relnamespace = to_regnamespace('cellshift')`
 	functionsSQL    = `SELECT oid FROM pg_proc WHERE oid >= 16384 AND pronamespace = to_regnamespace('cellshift')`
@@ -121,6 +123,11 @@ func readFiles(ctx context.Context, querier pg.Querier, ignoredOIDs []uint32) (m
 	return files, err
 }
 
+func hasRelation(ctx context.Context, querier pg.Querier, qualifiedName string) (exists bool, err error) {
+	err = querier.QueryRow(ctx, "SELECT to_regclass($1) IS NOT NULL", qualifiedName).Scan(&exists)
+	return exists, err
+}
+
 // checkedDetails records that a connection found details after it had analyzed objectDigestSQL at analysisTime.
 type checkedDetails struct{ details, analysisTime string }
 
@@ -135,10 +142,18 @@ func readSplitDigest(ctx context.Context, querier pg.Querier, ignoredOIDs []uint
 	for _, relation := range relations {
 		fmt.Fprintf(&dependencies, ", '%d'::regclass", relation)
 	}
-	attachedTablesSQL := fmt.Sprintf(attachedTablesFormat, strings.Join(sliceutil.Map(ignoredOIDs, func(oid uint32) string { return fmt.Sprint(oid) }), ","))
+	ignoredList := strings.Join(sliceutil.Map(ignoredOIDs, func(oid uint32) string { return fmt.Sprint(oid) }), ",")
+	attachedTablesSQL := fmt.Sprintf(attachedTablesFormat, ignoredList)
+	hasAttachments, err := hasRelation(ctx, querier, attachmentsTable)
+	if err != nil {
+		return digest, err
+	}
+	if hasAttachments {
+		attachedTablesSQL += " UNION ALL " + fmt.Sprintf(attachmentsFormat, ignoredList)
+	}
 	digest.objectDigestSQL = fmt.Sprintf(digestFormat, tablesCondition, "CASE WHEN cardinality(ARRAY[NULL"+dependencies.String()+"]) > 0 THEN 'now'::timestamptz::text END, "+fileSumSQL,
 		relationContentsSQL+" UNION ALL "+selectVersions(objectVersionsSQL)+" UNION ALL "+replicaWriteSQL+" UNION ALL "+attachedTablesSQL)
-	err := querier.QueryRow(ctx, digest.objectDigestSQL, ignoredOIDs).Scan(&digest.objects, nil, &digest.fileSum)
+	err = querier.QueryRow(ctx, digest.objectDigestSQL, ignoredOIDs).Scan(&digest.objects, nil, &digest.fileSum)
 	if err == nil {
 		err = querier.QueryRow(ctx, "SELECT ARRAY("+functionsSQL+")").Scan(&digest.functionOIDs)
 	}

@@ -12,6 +12,9 @@ import (
 	"github.com/cellshift/cellshift/internal/pg"
 )
 
+// attachmentsTable has the records of cellshift.record_new_partitions.
+const attachmentsTable = "cellshift.attached_partition"
+
 // partitionHistorySQL reads the records of cellshift.record_new_partitions.
 const partitionHistorySQL = `
 	SELECT root, array_agg(relation) FILTER (WHERE is_logged), count(*) FILTER (WHERE NOT is_logged) FROM cellshift.attached_partition,
@@ -72,8 +75,7 @@ type partitionHistory struct {
 // readPartitionHistory returns an empty history on a cell whose fence has no such records.
 func readPartitionHistory(ctx context.Context, querier pg.Querier) (partitionHistory, error) {
 	history := partitionHistory{loggedOIDs: []uint32{}, otherCounts: map[uint32]int64{}}
-	var hasRecords bool
-	err := querier.QueryRow(ctx, "SELECT to_regclass('cellshift.attached_partition') IS NOT NULL").Scan(&hasRecords)
+	hasRecords, err := hasRelation(ctx, querier, attachmentsTable)
 	if err == nil && hasRecords {
 		var tableOID uint32
 		var loggedOIDs []uint32

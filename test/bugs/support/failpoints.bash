@@ -1,13 +1,15 @@
 # Functions that suspend a node at a failpoint. They need a binary with the build tag failpoints. Source this file after lib.sh and sessions_and_nodes.bash.
 
-# arm_suspension NODE FAILPOINT makes NODE send itself SIGSTOP at the next hit of FAILPOINT.
-arm_suspension() {
+# arm_failpoint NODE FAILPOINT ACTION sets the ACTION of FAILPOINT in NODE.
+arm_failpoint() {
   local address; address=$(tr '\0' '\n' <"/proc/$(get_node_pid "$1")/cmdline" | grep -A1 -x -e --listen | tail -1)
   [[ $address = 127.0.0.1:* ]] && "$PYTHON" -c 'import http.client, sys
 connection = http.client.HTTPConnection(sys.argv[1], timeout=60)
-connection.request("PUT", "/failpoints/" + sys.argv[2], "stop")
-sys.exit(connection.getresponse().status != 200)' "$address" "$2" || exit
+connection.request("PUT", "/failpoints/" + sys.argv[2], sys.argv[3])
+sys.exit(connection.getresponse().status != 200)' "$address" "$2" "$3" || exit
 }
+# arm_suspension NODE FAILPOINT makes NODE send itself SIGSTOP at the next hit of FAILPOINT.
+arm_suspension() { arm_failpoint "$1" "$2" stop; }
 arm_mover_suspension() { arm_suspension mover-1 "$1"; }
 # prevent_recovery suspends the controller before it ends an attempt, which it does 1 s after the mover's suspension.
 prevent_recovery() { arm_suspension controller-1 controller/before-recovery-decide; }

@@ -35,6 +35,14 @@ BEGIN
     EXCEPT TABLE cellshift.classified_label;
 END $$;
 
+-- Records the name of each column of fenced_root that this transaction has altered. A rename cannot be told from other changes here.
+CREATE OR REPLACE FUNCTION cellshift.record_altered_columns(fenced_root oid) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO cellshift.altered_column SELECT attrelid, attnum, attname, xmin::text FROM pg_attribute
+    WHERE attrelid = fenced_root AND attnum > 0 AND NOT attisdropped AND age(xmin) <= 0 ON CONFLICT DO NOTHING;
+END $$;
+
 -- The saved names that a column no longer has, or with former_label, that a label of the enum column no longer has. current_name is empty after a drop.
 CREATE OR REPLACE VIEW cellshift.former_name AS
 SELECT saved_oid AS relation, column_name, NULL AS former_label,

@@ -13,12 +13,18 @@ LANGUAGE sql STABLE RETURN (
 -- Records the partitions that this transaction has attached to fenced_root, and so has locked. It must follow create_triggers.
 CREATE OR REPLACE FUNCTION cellshift.record_new_partitions(fenced_root oid) RETURNS void
 LANGUAGE plpgsql AS $$
+DECLARE
+    partitions oid[];
 BEGIN
-    INSERT INTO cellshift.attached_partition
-    SELECT fenced_root, inhrelid, pg_inherits.xmin::text, CASE WHEN pg_relation_size(inhrelid) = 0 THEN cellshift.get_partition_version(inhrelid) END
-    FROM pg_inherits JOIN pg_class ON oid = inhrelid
-    WHERE inhrelid = ANY (ARRAY(SELECT cellshift.list_members(fenced_root))) AND relispartition AND relkind IN ('r', 'p') AND age(pg_inherits.xmin) <= 0
-        AND NOT EXISTS (SELECT FROM cellshift.attached_partition WHERE (root, relation, attachment_id) = (fenced_root, inhrelid, pg_inherits.xmin::text));
+    WITH recorded AS (
+        INSERT INTO cellshift.attached_partition
+        SELECT fenced_root, inhrelid, pg_inherits.xmin::text, CASE WHEN pg_relation_size(inhrelid) = 0 THEN cellshift.get_partition_version(inhrelid) END
+        FROM pg_inherits JOIN pg_class ON oid = inhrelid
+        WHERE inhrelid = ANY (ARRAY(SELECT cellshift.list_members(fenced_root))) AND relispartition AND relkind IN ('r', 'p') AND age(pg_inherits.xmin) <= 0
+            AND NOT EXISTS (SELECT FROM cellshift.attached_partition WHERE (root, relation, attachment_id) = (fenced_root, inhrelid, pg_inherits.xmin::text))
+        RETURNING relation)
+    SELECT array_agg(relation) INTO partitions FROM recorded;
+    PERFORM cellshift.record_attached_rows(partitions) WHERE partitions IS NOT NULL;
 END $$;
 
 -- Makes a freeze of the tenant wait for this transaction, or refuses it as a write.
@@ -89,7 +95,7 @@ BEGIN
         PERFORM cellshift.create_trigger_function(affected);
         IF affected = ANY (relations) THEN
             PERFORM cellshift.create_triggers(affected, cellshift.refuses_tenants());
-            PERFORM cellshift.record_new_partitions(affected);
+            PERFORM cellshift.record_new_partitions(affected), cellshift.record_altered_columns(affected);
         END IF;
     END LOOP;
     IF FOUND THEN

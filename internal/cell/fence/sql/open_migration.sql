@@ -54,6 +54,14 @@ BEGIN
             || 'In a partitioned table, any change of partition, or a DELETE beside an INSERT, counts as such a change.';
 END $$;
 
+-- ATTACH PARTITION fires no row trigger, so the rows of a new partition count as a migration's write to every copy on the cell.
+CREATE OR REPLACE FUNCTION cellshift.record_attached_rows(partitions oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO cellshift.migrated_copy (tenant) SELECT tenant FROM cellshift.ownership WHERE state IN ('sealed', 'importing')
+        AND EXISTS (SELECT FROM unnest(partitions) AS attached(oid), pg_partition_tree(attached.oid) WHERE pg_relation_size(relid) > 0);
+END $$;
+
 -- A cell can have an old copy and no event triggers if an earlier release has waived them, or a superuser has dropped them.
 -- A table then accepts any tenant's rows until it is registered. If root is such a table, this
 -- records a write to every old copy, so that its deletion or repair preserves the rows that the owner lacks.

@@ -1,0 +1,26 @@
+package catalog_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/schema/catalog"
+)
+
+func TestRevertedRenameChangesFingerprints(t *testing.T) {
+	t.Parallel()
+	earlier, later := readCatalogsAround(t, "ALTER TABLE project RENAME shade TO other", "ALTER TABLE project RENAME other TO shade")
+	require.Equal(t, []string{"project"}, listDifferentTables(earlier, earlier.Fingerprints, later.Fingerprints))
+	require.Empty(t, listDifferentTables(earlier, earlier.KeyFingerprints, later.KeyFingerprints))
+	changes, err := earlier.ListChanges(later)
+	require.NoError(t, err)
+	require.Len(t, changes.RewrittenOIDs, 1)
+}
+
+func TestRevertedAttachmentChangesDigest(t *testing.T) {
+	t.Parallel()
+	earlier, conn := readCatalogBefore(t, createPartitionSQL, detachPartitionSQL+"; DROP TABLE event_1")
+	_, err := earlier.CheckUnchangedExceptPartitions(t.Context(), conn)
+	require.ErrorIs(t, err, catalog.ErrChanged)
+}
