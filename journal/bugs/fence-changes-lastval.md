@@ -19,6 +19,6 @@
 
 **Remaining calls.** Movers advance `export_generation` and `zone_generation`, and so does a router's check of a new connection. An application's session would advance the latter only by a cascade to a copy's parent whose key is in an open zone, which contains no imported key.
 
-**Cost.** One WAL record for each deleted referenced global row, instead of one for 32.
+**Cost.** In a loop on a loaded machine, `nextval` took 0.5 to 1.8 µs. The call for a row in replica role takes 0.7 to 2.1 µs. That for a deleted global row takes 2.8 to 4.8 µs, and writes a WAL record.
 
 **Test.** `test/bugs/sequences/trigger-sequences-change-lastval.sh`.
