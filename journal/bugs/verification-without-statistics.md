@@ -8,6 +8,8 @@ A review found two more ways to leave a parent without statistics: the mover res
 **Fix.** One predicate, `needsStatistics`, also selects each table of a join whose statistics the tenant changes. The copy applies it as before, in parallel.
 Verification applies it again before each pair of snapshots, and analyzes a table unless the target's counters show an analysis of the copied rows.
 
+An independent test then found that a rejected analysis, as of expression statistics that divide by zero, failed the move of such a table. Every rejection is now ignored, as a lock was (`replication/rejected-analysis-fails-move`).
+
 **Cost.** Those tables were already analyzed before the cutover, so their analysis only moves forward. After a restart, each such table costs one query of the counters.
 
 **Tests.** `replication/repeated-move-verifies-in-quadratic-time`, and the restart in `TestSmallParentOfADividedTableIsAnalyzedOnTheTarget`. Both fail without the fix.

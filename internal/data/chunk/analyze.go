@@ -107,8 +107,8 @@ func (tracker *Tracker) analyzeTable(ctx context.Context, table transfer.Side) e
 		}
 		return analyzeRelations(ctx, conn, appendColumnList(relations, columns))
 	})
-	if pg.HasCode(err, pgerrcode.LockNotAvailable) {
-		return nil // A vacuum or a migration holds the table; statistics affect only speed.
+	if isRejection(ctx, err) {
+		return nil // A migration holds the table, or an expression fails for a row. Statistics affect only speed.
 	}
 	return err
 }
