@@ -55,3 +55,20 @@ After its fix, that test passed 3 of 3 runs of the same kind. One run of a test 
 
 Two tests of the router failed once each on a machine with a load average of 200. `TestRandomSessionsEqualDirectConnections` took its fixture's whole 120 s, and now has ten minutes.
 `TestSubstituteOfTheDefaultCellRunsNothingWithoutATenant` needed a login within a buffer timeout of 1 s. It and two tests with 0.2 s now have 5 s.
+
+## The test processes were starved
+
+A full run beside other work failed two tests of `test/faults`. In both, every connection through the test's own proxy stalled for 10 s and more, while the servers were up.
+
+The kernel has `sched_autogroup_enabled`, which shares a busy machine equally among sessions. Each Cellshift process and each PostgreSQL backend calls `setsid`. So all test binaries, with their proxies, clients and shells, together had the weight of one backend.
+For the same reason `nice` has no effect between a test and a cluster.
+
+`.ci/run` now gives its session the nice value -15, the weight of about 28 backends. These samples of `/proc/PID/schedstat`, 8 s each, are from that run, before and after I changed its value. The machine was about 85% busy.
+
+| Seconds runnable per second on a CPU | Before | After |
+|---|---|---|
+| Test binaries | 5.7 and 3.5 | 0.6 and 0.7 |
+| The binary with the race detector | 2.8 and 2.3 | 3.2 and 3.1 |
+| PostgreSQL | 2.5 and 0.8 | 0.5 and 2.1 |
+
+A session for each test binary was rejected by arithmetic: the proxies of eight clusters would still have one backend's weight. How many earlier failures had this cause is unknown.
