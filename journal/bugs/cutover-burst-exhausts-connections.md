@@ -7,6 +7,6 @@
 
 **Fix.** The budget leaves 10 connections, or the headroom if that is more, above what controllers and movers hold. A larger reserve was rejected, since it would also cost the routers connections without a move.
 
-**Cost.** During a move, the routers have up to 8 connections fewer at `max_connections` 60, 6 at 100, and as many as before from 203. The mover still opens as many, so `cutover/cutover-exceeds-connection-reserve` is unaffected.
+**Cost.** During a move, the routers have up to 8 connections fewer at `max_connections` 60, 6 at 100, and as many as before from 203. The mover still opens as many, so `intermittent/cutover-exceeds-connection-reserve` is unaffected.
 
 **Test.** `TestBudgetLeavesConnectionsForACutover`.

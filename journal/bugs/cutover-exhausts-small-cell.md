@@ -10,4 +10,4 @@
 
 **Not built.** A larger reserve would take a quarter of the routers' connections on such a cell, also without a move. A fix should lower the budget when a job is admitted, and start the job once the routers have confirmed that.
 
-**Test.** `test/bugs/cutover/cutover-exceeds-connection-reserve.sh`, an expected failure. A refusal is a race, so it asserts the peak that causes one.
+**Test.** `test/bugs/intermittent/cutover-exceeds-connection-reserve.sh`, an expected failure. A refusal is a race, so it asserts the peak that causes one.
