@@ -42,6 +42,10 @@ Lost data and wrong answers:
 - The Django and Rails recipes could use a connection of another tenant.
 - `cell remove` dropped preserved rows, and a backup of an emptied authority replaced a good file.
 - `cell add` sent a cell's stored password to another server, and its dry run took the fence from the registered role.
+- A purge deleted the rows of a `local` table that a migration had attached as a partition. A reverted rename of columns, or a partition that existed only briefly, left wrong rows in a verified copy.
+- The deletion of a global row, and a write in replica role, changed the session's `lastval()`.
+- A hand-over reset an extension's setting that a function had made.
+- A renamed table's sequence, or a nearly exhausted one, repeated IDs. A client that allocates IDs in blocks used up its sequence.
 - The audit log showed an unfinished call as `ok`, and an audit without rounds passed unequal copies.
 
 Outages and hangs:

@@ -24,7 +24,7 @@ The eighth, a global deletion after a wraparound, uses a trigger that is now ref
 ## Still open
 
 The [README](../README.md#known-issues) and [the other known issues](../docs/known-issues.md) list them, and [bugs/](bugs) has those that were fixed since.
-Each open loss and wrong answer has a script with a marker, except for a migration's second connection that ignores `PGOPTIONS`.
+Each open loss and wrong answer has a script with a marker, except for a migration's second connection that ignores `PGOPTIONS`, and a rename that reuses a sequence's name.
 
 These open hangs have no test in the project yet, because their scripts take minutes, or need mounts or packet filters:
 a full former source, a statement that crashes the target, a large spool at an abort, a neighbour's transaction at the WAL budget, a silent replication connection, the last WAL sender, half-open connections between controllers,
@@ -42,3 +42,6 @@ a refused token, a distant client, a restarted cell without a free connection, a
 
 Three further testers, all models, tested 5283d7e7 for 45 minutes each, and found 20 bugs: three losses, and otherwise mostly repeated IDs and reads of old copies.
 Their checkers saw about 190,000 requests, 150 cutovers and three live upgrades from b444a288, with no lost write. The machine was overloaded, so they checked no time limit. None ran 200 routers or filled a disk.
+
+Three more tried to break the first fixes for about 25 minutes each, and reported 13 bugs. The fixes had caused nine of them, among which were a loss and a wrong reference after `cellshift migrate`. One report was no bug.
+No tester has tried the fixes for the first 20 finds, apart from two, or the repairs of these.

@@ -56,9 +56,18 @@ After its fix, that test passed 3 of 3 runs of the same kind. One run of a test 
 Two tests of the router failed once each on a machine with a load average of 200. `TestRandomSessionsEqualDirectConnections` took its fixture's whole 120 s, and now has ten minutes.
 `TestSubstituteOfTheDefaultCellRunsNothingWithoutATenant` needed a login within a buffer timeout of 1 s. It and two tests with 0.2 s now have 5 s.
 
+## The first full run
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestUpgradeInMidCopy`, `TestUpgradeOfALiveCluster` | They replaced the routers before the cells had the new schema, against step 4 of the rolling upgrade. | They wait for format version 6. |
+| `TestMoveIsNotReadyBeforeItHasNoticedEarlierDDL` | The mover was suspended for over 2 s, lost its lease, and began a new generation instead of a restart. | The action `block` |
+| `TestPauseTakesSevenRoundTripsOfTheMover` (twice), `TestRandomFaultsKeepThePromises`, four scenarios of `TestScenariosRunAtSmallSize` | Connections of the test's own process timed out, or its clients stayed behind their schedule. | See below. |
+| `TestStreamedTransactionsLoseNoChangeUnderRandomInterleavings` | Its reader, in the test's process, fell 4 GB behind its writers, and the server invalidated the slot. | See below. |
+
 ## The test processes were starved
 
-A full run beside other work failed two tests of `test/faults`. In both, every connection through the test's own proxy stalled for 10 s and more, while the servers were up.
+That run had other work beside it, and up to 20% of steal time. In the two tests of `test/faults`, every connection through the test's own proxy stalled for 10 s and more, while the servers were up.
 
 The kernel has `sched_autogroup_enabled`, which shares a busy machine equally among sessions. Each Cellshift process and each PostgreSQL backend calls `setsid`. So all test binaries, with their proxies, clients and shells, together had the weight of one backend.
 For the same reason `nice` has no effect between a test and a cluster.
@@ -71,4 +80,4 @@ For the same reason `nice` has no effect between a test and a cluster.
 | The binary with the race detector | 2.8 and 2.3 | 3.2 and 3.1 |
 | PostgreSQL | 2.5 and 0.8 | 0.5 and 2.1 |
 
-A session for each test binary was rejected by arithmetic: the proxies of eight clusters would still have one backend's weight. How many earlier failures had this cause is unknown.
+A session for each test binary was rejected by arithmetic: the proxies of eight clusters would still have one backend's weight. That starvation caused the last two rows is an inference: all of them ran before the change. How many earlier failures had this cause is unknown.
