@@ -23,7 +23,8 @@ So a table that is only altered or written is compared when the migration has en
 Each run sees only its cell's tenants, and the home's result replaces the others.
 
 - The home's run can delete a row that a replica's run has kept, such as a duplicate that signed up between the two. Its tombstone is marked, and a replica that still references the row reports a conflict instead of cascading.
-- Runs generate different values. Replacing one that a foreign key references is a conflict.
+- A replica's run can delete a row that the home's run keeps, because the application has changed it in between. So a replica refuses a deletion whose action would change a tenant's row.
+- Runs generate different values. Replacing one that a foreign key references is a conflict. A replica refuses a reference to a key that the session has taken from a sequence.
 - A replica's run can derive global rows from its tenants. Comparing the results cannot tell that from `SET salt = gen_random_uuid()`, whose replacement is intended.
   So the replica refuses a statement that has scanned a tenants' table before its first written row. The same check for a whole transaction would refuse the merge of duplicates above. A loop of statements is therefore not detected.
 

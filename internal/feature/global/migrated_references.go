@@ -42,6 +42,7 @@ const listForeignKeysSQL = `
 	FROM pg_constraint CROSS JOIN unnest(confkey, conkey, conpfeqop) AS pair(parent_number, child_number, operator_oid) JOIN pg_operator ON pg_operator.oid = operator_oid
 	JOIN pg_attribute parent ON (parent.attrelid, parent.attnum) = (confrelid, parent_number) JOIN pg_attribute child ON (child.attrelid, child.attnum) = (conrelid, child_number)
 	WHERE confrelid = $1::oid AND conparentid = 0 AND coalesce(pg_partition_root(conrelid), conrelid) NOT IN (SELECT relation FROM cellshift.global_table)
+		AND to_jsonb(pg_constraint) ->> 'conenforced' IS DISTINCT FROM 'false'
 	GROUP BY conname, conrelid ORDER BY 1`
 
 // checkReferencedValues fails if the home's version of a changed row would replace a value that a foreign key names. Replica role would not check that.

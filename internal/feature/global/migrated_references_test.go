@@ -78,7 +78,7 @@ func TestMigrationCannotDeriveGlobalRowsFromAReplicasTenants(t *testing.T) {
 		require.ErrorContains(t, f.replica.trySQL(migrationSessionSQL+sql), "from tenants' rows, which the home lacks", sql)
 	}
 	f.replica.execSQL(migrationSessionSQL + "SET cellshift.discard_replica_writes = on;" + derivedSQL)
-	f.replica.execSQL(migrationSessionSQL + "UPDATE users SET name = '' WHERE false; UPDATE members SET user_id = 1; UPDATE users SET name = upper(name); DELETE FROM users")
+	f.replica.execSQL(migrationSessionSQL + "UPDATE users SET name = '' WHERE false; UPDATE members SET user_id = 1; UPDATE users SET name = upper(name); DELETE FROM members; DELETE FROM users")
 }
 
 func TestHomeRefusesTheRunOfAnotherCell(t *testing.T) {

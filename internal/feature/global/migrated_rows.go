@@ -2,6 +2,7 @@ package global
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -29,8 +30,13 @@ func (batch *batch) replaceMigratedRows(ctx context.Context, table *table, keys 
 		return err
 	}
 	table.markChanged(keys)
-	return batch.requireUnreferenced(ctx, table, unrelated,
+	err := batch.requireUnreferenced(ctx, table, unrelated,
 		"a migration has given one key to different rows on this cell and on the home, and they are referenced through the %s; make them equal, or give one of each pair another key")
+	if err == nil && len(unrelated) > 0 && table.isReferenced() && table.replica.IsMigrationOpen {
+		// A later statement of the migration can still reference those keys.
+		return fmt.Errorf("the open migration and the home have given the keys %s to different rows; replication continues when the migration ends", formatSamples(unrelated))
+	}
+	return err
 }
 
 // discardSurplusRows marks keys, which only the replica has, as changed, unless the open migration can still need their rows.

@@ -146,7 +146,14 @@ DECLARE
 BEGIN
     IF NOT cellshift.is_global_replicator() THEN
         PERFORM cellshift.admit_replica_write(root, @home@);
-        PERFORM cellshift.check_migrated_write(root, TG_LEVEL) WHERE current_setting('cellshift.migration', true) <> '';
+        IF current_setting('cellshift.migration', true) <> '' THEN
+            PERFORM cellshift.check_migrated_write(root, TG_LEVEL);
+            IF TG_LEVEL = 'ROW' AND TG_OP = 'DELETE' THEN
+                PERFORM cellshift.check_migrated_deletion(TG_RELID, OLD);
+            ELSIF TG_LEVEL = 'ROW' AND TG_OP = 'INSERT' THEN
+                PERFORM cellshift.record_generated_keys(root, NEW);
+            END IF;
+        END IF;
         PERFORM cellshift.advance_global_sequences(root) WHERE TG_OP = 'INSERT' AND TG_LEVEL = 'STATEMENT';
     ELSIF pg_trigger_depth() > 1 AND TG_LEVEL = 'ROW' THEN
         ` + closeScopeSQL + `
@@ -181,6 +188,9 @@ const referenceWait = `
     EXCEPTION WHEN undefined_column OR undefined_table OR undefined_function OR datatype_mismatch THEN
         needs_parent := false;
     END;
+    IF needs_parent AND current_setting('cellshift.has_generated_keys', true) = 'on' THEN
+        PERFORM @generated_key_checks@;
+    END IF;
     start_cycle := NULL;
     is_current := false;
     WHILE needs_parent LOOP
@@ -240,7 +250,7 @@ func listReferenceTriggers(table *tenancy.Table) []trigger {
 		if origin.Parent.Kind == tenancy.KindGlobal && origin.ForeignKey != nil {
 			waits += pg.FormatSQL(referenceWait, pg.Operands{
 				"names_parent": origin.GetNamingPredicate("NEW"), "parent": origin.Parent.GetRelation(), "join": origin.GetJoinCondition("NEW", parentAlias),
-				"old_columns": formatValues(origin.Columns, "OLD"), "new_columns": formatValues(origin.Columns, "NEW"),
+				"old_columns": formatValues(origin.Columns, "OLD"), "new_columns": formatValues(origin.Columns, "NEW"), "generated_key_checks": formatGeneratedKeyChecks(origin),
 			})
 		}
 	}
@@ -248,6 +258,16 @@ func listReferenceTriggers(table *tenancy.Table) []trigger {
 		return nil
 	}
 	return []trigger{{formatTriggerName(referenceTriggerName, table), "AFTER INSERT OR UPDATE", "ROW", pg.FormatSQL(referenceSource, pg.Operands{"waits": waits})}}
+}
+
+// formatGeneratedKeyChecks returns a call of check_generated_reference for each column of origin in the row NEW.
+func formatGeneratedKeyChecks(origin *tenancy.Reference) string {
+	var calls []string
+	for index, column := range origin.Columns {
+		calls = append(calls, fmt.Sprintf("cellshift.check_generated_reference(to_regclass(%s), %s, %s::text)",
+			pg.QuoteLiteral(origin.Parent.Name.Quote()), pg.QuoteLiteral(origin.ParentColumns[index].Name), column.Qualify("NEW")))
+	}
+	return strings.Join(calls, ", ")
 }
 
 // formatHashes returns an array with a hash of each value by which other tables can name the row called alias.

@@ -1,0 +1,77 @@
+-- A replica's run of a migration precedes the home's, which can delete other rows and generate other keys.
+-- Replication corrects the global rows afterwards, but cannot undo their effect on tenants' rows.
+
+-- Replica: refuses a migration's deletion of old_row, from the global table or partition table_oid, if its action would change a row that is not global.
+-- The caller's BEFORE trigger has locked old_row, so no reference can be added meanwhile.
+CREATE OR REPLACE FUNCTION cellshift.check_migrated_deletion(table_oid oid, old_row anyelement) RETURNS void
+LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    foreign_key record;
+    is_referenced boolean;
+BEGIN
+    FOR foreign_key IN
+        SELECT conname, conrelid::regclass AS child_table, (
+            SELECT string_agg(format('($1).%I OPERATOR(%s.%s) cellshift_child.%I', parent.attname, oprnamespace::regnamespace, oprname, child.attname), ' AND ')
+            FROM unnest(confkey, conkey, conpfeqop) AS pair(parent_number, child_number, operator_oid) JOIN pg_operator ON pg_operator.oid = operator_oid
+            JOIN pg_attribute parent ON (parent.attrelid, parent.attnum) = (confrelid, parent_number)
+            JOIN pg_attribute child ON (child.attrelid, child.attnum) = (conrelid, child_number)) AS join_condition
+        FROM pg_trigger, LATERAL (SELECT * FROM pg_constraint WHERE oid = tgconstraint OFFSET 0) AS constraints
+        WHERE tgrelid = table_oid AND tgfoid IN ('"RI_FKey_cascade_del"'::regproc, '"RI_FKey_setnull_del"'::regproc, '"RI_FKey_setdefault_del"'::regproc)
+            AND coalesce(pg_partition_root(conrelid), conrelid) NOT IN (SELECT relation FROM cellshift.global_table)
+    LOOP
+        EXECUTE format('SELECT EXISTS (SELECT FROM %s AS cellshift_child WHERE %s)', foreign_key.child_table, foreign_key.join_condition) INTO is_referenced USING old_row;
+        IF is_referenced THEN
+            RAISE EXCEPTION 'this migration deletes a row of global table % that foreign key % of % references, and the home could keep that row',
+                table_oid::regclass, foreign_key.conname, foreign_key.child_table USING ERRCODE = 'object_not_in_prerequisite_state',
+                HINT = 'Run the deletion on the home, outside `cellshift migrate`: it then runs its foreign key actions on every cell. Or change the references before the deletion.';
+        END IF;
+    END LOOP;
+END $$;
+
+-- The session's setting with the int8range of the values that its migration has generated for a column.
+CREATE OR REPLACE FUNCTION cellshift.format_generated_keys_setting(root regclass, column_name text) RETURNS text
+LANGUAGE sql RETURN 'cellshift.generated_keys_' || root::oid::text || '_' || encode(sha224(textsend(column_name)), 'hex');
+
+-- Replica: records the values of new_row, which a migration inserts into root, that this session has just taken from a sequence.
+CREATE OR REPLACE FUNCTION cellshift.record_generated_keys(root regclass, new_row anyelement) RETURNS void
+LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    candidate record;
+    generated_key bigint;
+    is_generated boolean;
+BEGIN
+    FOR candidate IN
+        SELECT sequence_oid, attname, cellshift.format_generated_keys_setting(root, attname) AS setting_name
+        FROM cellshift.list_global_sequences(root) JOIN pg_attribute ON (attrelid, attnum) = (root, column_number)
+        WHERE atttypid IN ('smallint'::regtype, 'integer'::regtype, 'bigint'::regtype)
+            AND EXISTS (SELECT FROM pg_trigger, LATERAL (SELECT confrelid, confkey FROM pg_constraint WHERE oid = tgconstraint OFFSET 0) AS constraints
+                WHERE tgrelid = root AND confrelid = root AND attnum = ANY (confkey))
+    LOOP
+        BEGIN
+            generated_key := currval(candidate.sequence_oid);
+        EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN
+            CONTINUE; -- The session has not used the sequence, or the owner of this function cannot read it.
+        END;
+        -- advance_global_sequences also sets currval, to the key of an existing row.
+        EXECUTE format('SELECT ($1).%1$I = $2 AND NOT EXISTS (SELECT FROM %2$s WHERE %1$I = $2)', candidate.attname, root) INTO is_generated USING new_row, generated_key;
+        IF is_generated THEN
+            PERFORM set_config('cellshift.has_generated_keys', 'on', false), set_config(candidate.setting_name,
+                range_merge(coalesce(nullif(current_setting(candidate.setting_name, true), ''), 'empty')::int8range, int8range(generated_key, generated_key, '[]'))::text, false);
+        END IF;
+    END LOOP;
+END $$;
+
+-- Replica: refuses a reference to key_value in column_name of the global table root, if record_generated_keys has recorded that value.
+CREATE OR REPLACE FUNCTION cellshift.check_generated_reference(root regclass, column_name text, key_value text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    generated_keys int8range := nullif(current_setting(cellshift.format_generated_keys_setting(root, column_name), true), '');
+BEGIN
+    IF generated_keys IS NULL THEN
+        RETURN;
+    ELSIF generated_keys @> substring(key_value COLLATE "C" FROM '^-?[0-9]+$')::bigint THEN
+        RAISE EXCEPTION 'this migration references a row of global table % by the value that it has generated for column %, which the home can give to another row', root, column_name USING
+            ERRCODE = 'object_not_in_prerequisite_state',
+            HINT = 'Run `cellshift migrate --end`, insert the row on the home, and then run a migration that finds that row. Or give the row an explicit key.';
+    END IF;
+END $$;
