@@ -17,6 +17,8 @@ check_reads() {
   local dsn=$1 command=$2 query index=0 reader_pids=(); shift 2
   open_session "$command" "$dsn"
   run_in_session "$command" "SELECT pg_advisory_lock(4711)" >/dev/null || exit
+  # A router's summary of the cell's code can be 3 s old, and a request starts its refresh.
+  for _ in {1..4}; do run_on_router "SELECT FROM org" || exit; sleep 1; done
   for query; do
     try_sql "$(get_router_dsn 1)" "$query WHERE (SELECT wait_for_unlock())" >"$work_directory/result-${#reader_pids[@]}" &
     reader_pids+=($!)
@@ -31,8 +33,7 @@ check_reads() {
 }
 check_reads "$CELL_1_APP_DSN" cutover "SELECT result FROM ticket_1 AS ticket(result)" "SELECT get_position(1)"
 run_on_cells "CREATE VIEW last_ticket(result) AS SELECT last_value FROM pg_sequences WHERE sequencename = 'ticket_1'"
-# A router learns of the view from the coordinator's analysis. A new router reads that before its first request.
+# A router learns of the view from the coordinator's analysis.
 wait_until 60 has_result "$CELL_2_DSN" "SELECT starts_with(catalog_state, versions.code_version || ' ') FROM cellshift.code_summary, cellshift.catalog_version AS versions" t || exit
-start_extra_router
 check_reads "$CELL_2_APP_DSN" revert "SELECT result FROM last_ticket"
 finish_case
