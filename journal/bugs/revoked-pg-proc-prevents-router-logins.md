@@ -4,8 +4,10 @@
 
 **Cause.** The router's periodic read of the session defaults joined `pg_proc` as the application's role. After its failure the router had to assume a trigger, and the read of that trigger's text failed too.
 
-**Fix.** The periodic read uses only `pg_event_trigger`. Without the text, the router reads the custom settings that the coordinator's analysis names.
+**Fix.** The router continues without the trigger's text.
 
-**Cost.** A replaced trigger function reaches new clients after up to 5 s.
+My first version also took `pg_proc` out of the periodic read. An independent test showed that a replaced function then no longer retired the open connections (`sessions/replaced-login-function-keeps-old-backends`), and that the read needs `pg_proc` elsewhere. I undid that part.
+
+**Open.** Such a router gets no analysis of the cell's code, so it loses a trigger's custom settings (`sessions/hidden-login-function-loses-custom-setting`).
 
 **Test.** `access/revoked-pg-proc-prevents-router-logins`.

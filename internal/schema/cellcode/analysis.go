@@ -42,8 +42,7 @@ const (
 			 (extract(epoch FROM clock_timestamp()) * 1000000)::int8
 		FROM (SELECT) AS singleton LEFT JOIN cellshift.catalog_version ON true`
 	// defaultsSQL covers the defaults and login triggers of a new session, which fire no event trigger, and a new installation of the fence, whose types have new OIDs.
-	// A router runs it as the application's role, which may be unable to read pg_proc.
-	defaultsSQL = `WITH login_triggers (description) AS (SELECT concat(oid, evtenabled, evtfoid) FROM ` + LoginTriggersSQL + `)
+	defaultsSQL = `WITH login_triggers (description) AS (SELECT concat(oid, evtenabled, (SELECT prosrc FROM pg_proc WHERE oid = evtfoid)) FROM ` + LoginTriggersSQL + `)
 		SELECT hashtext(concat(to_regnamespace('cellshift')::oid, ' ', string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole),
 			(SELECT string_agg(description, '' ORDER BY description) FROM login_triggers))), EXISTS (TABLE login_triggers)
 		FROM pg_db_role_setting WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND `
