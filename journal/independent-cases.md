@@ -44,4 +44,5 @@ Three further testers, all models, tested 5283d7e7 for 45 minutes each, and foun
 Their checkers saw about 190,000 requests, 150 cutovers and three live upgrades from b444a288, with no lost write. The machine was overloaded, so they checked no time limit. None ran 200 routers or filled a disk.
 
 Three more tried to break the first fixes for about 25 minutes each, and reported 13 bugs. The fixes had caused nine of them, among which were a loss and a wrong reference after `cellshift migrate`. One report was no bug.
-No tester has tried the fixes for the first 20 finds, apart from two, or the repairs of these.
+Two more tried the fixes of the first 20 finds for about 15 minutes each, and found seven bugs, of which three were regressions. One of those is repaired.
+The other two stop a cell's inserts with `2200H` where it would otherwise enter another cell's share, so their fix stays. No tester has tried the refusals that `cellshift migrate` gained last.

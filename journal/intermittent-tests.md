@@ -54,7 +54,7 @@ After its fix, that test passed 3 of 3 runs of the same kind. One run of a test 
 `cutover-exceeds-connection-reserve` samples a peak, so its expected failure can pass. It is now in `intermittent/`.
 
 Two tests of the router failed once each on a machine with a load average of 200. `TestRandomSessionsEqualDirectConnections` took its fixture's whole 120 s, and now has ten minutes.
-`TestSubstituteOfTheDefaultCellRunsNothingWithoutATenant` needed a login within a buffer timeout of 1 s. It and two tests with 0.2 s now have 5 s.
+`TestSubstituteOfTheDefaultCellRunsNothingWithoutATenant` needed a login within a buffer timeout of 1 s. It and two tests with 0.2 s now have 5 s. A review found that no assertion of these four measures those times.
 
 ## The first full run
 
@@ -63,6 +63,7 @@ Two tests of the router failed once each on a machine with a load average of 200
 | `TestUpgradeInMidCopy`, `TestUpgradeOfALiveCluster` | They replaced the routers before the cells had the new schema, against step 4 of the rolling upgrade. | They wait for format version 6. |
 | `TestMoveIsNotReadyBeforeItHasNoticedEarlierDDL` | The mover was suspended for over 2 s, lost its lease, and began a new generation instead of a restart. | The action `block` |
 | `TestPauseTakesSevenRoundTripsOfTheMover` (twice), `TestRandomFaultsKeepThePromises`, four scenarios of `TestScenariosRunAtSmallSize` | Connections of the test's own process timed out, or its clients stayed behind their schedule. | See below. |
+| `TestDemoKeepsThePromises` | Its clients, which run in the tests' session, waited for 14 s. The pause took 173 ms. | See below. |
 | `TestStreamedTransactionsLoseNoChangeUnderRandomInterleavings` | Its reader, in the test's process, fell 4 GB behind its writers, and the server invalidated the slot. | See below. |
 
 ## The test processes were starved
@@ -80,4 +81,4 @@ For the same reason `nice` has no effect between a test and a cluster.
 | The binary with the race detector | 2.8 and 2.3 | 3.2 and 3.1 |
 | PostgreSQL | 2.5 and 0.8 | 0.5 and 2.1 |
 
-A session for each test binary was rejected by arithmetic: the proxies of eight clusters would still have one backend's weight. That starvation caused the last two rows is an inference: all of them ran before the change. How many earlier failures had this cause is unknown.
+A session for each test binary was rejected by arithmetic: the proxies of eight clusters would still have one backend's weight. That starvation caused the last three rows is an inference: all of them ran before the change. How many earlier failures had this cause is unknown.
