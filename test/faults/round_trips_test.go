@@ -54,8 +54,8 @@ func TestPauseTakesSevenRoundTripsOfTheMover(t *testing.T) {
 
 	expected := map[string]int{
 		"cellshift.freeze(": 0, "pg_logical_emit_message": 0, "cellshift.begin_attempt(": 0,
-		"FROM STDIN": 2, "cellshift.register_transfer(": 3,
-		"cellshift.raise_failed_check(": 4, "cellshift.mark_drained(": 4, "cellshift.seal(": 4,
+		"FROM STDIN": 2, "cellshift.raise_failed_check(": 2, "cellshift.register_transfer(": 3,
+		"cellshift.lock_claims(false);SELECT cellshift.raise_failed_check(": 4, "cellshift.mark_drained(": 4, "cellshift.seal(": 4,
 		"cellshift.activate(": 6,
 	}
 	// A step that ends too early, or an attempt that times out, can only raise a count.
