@@ -46,3 +46,16 @@ Their checkers saw about 190,000 requests, 150 cutovers and three live upgrades 
 Three more tried to break the first fixes for about 25 minutes each, and reported 13 bugs. The fixes had caused nine of them, among which were a loss and a wrong reference after `cellshift migrate`. One report was no bug.
 Two more tried the fixes of the first 20 finds for about 15 minutes each, and found seven bugs, of which three were regressions. One of those is repaired.
 The other two stop a cell's inserts with `2200H` where it would otherwise enter another cell's share, so their fix stays. No tester has tried the refusals that `cellshift migrate` gained last.
+
+## What the fixes cost a move
+
+[The move of 1 GB behind 200 routers](../docs/performance.md#off-a-busy-cell-with-the-default-throttle), three alternating runs on an idle machine with 32 cores and PostgreSQL 18.
+In each, the check of about 1.8 million operations and 4.4 million rows passed, and no request failed. Before each, 200 routers carried 3,500 operations a second without a move, on schedule.
+
+| | 5283d7e7 | 9060ba16 |
+|---|---|---|
+| Start to flip, s | 48.4, 48.0, 41.1 | 40.4, 60.8, 43.6 |
+| Longest write, ms | 846, 799, 812 | 699, 905, 630 |
+| Audit and purge, s | Unfinished, unfinished, 43.2 | 51.9, unfinished, 49.1 |
+
+No difference is shown. The pause is missing, because the benchmark's `AddAttempts` counts no move that is being purged. That defect is open.
