@@ -18,6 +18,7 @@ wait_until 30 has_current_fence "$CELL_1_DSN" || exit
 run_sql "${CELL_1_DSN/\/app\?//postgres?}" "DROP DATABASE app WITH (FORCE)" "CREATE DATABASE app OWNER app TEMPLATE template0" || exit
 expect_equal "errors of the restore" "" "$(run_sql "$CELL_1_DSN" <"$work_directory/dump.sql" 2>&1 >/dev/null | grep ERROR)"
 restart_processes
+wait_until 60 has_current_fence "$CELL_1_DSN" || record_failure "the restored cell is not upgraded"
 wait_until 30 run_on_router "SELECT FROM proj" || record_failure "tenant 1 is not served after the restore"
 expect_equal "materialized view" 3 "$(run_on_router "TABLE proj_count" 2>&1 | head -1)"
 finish_case
