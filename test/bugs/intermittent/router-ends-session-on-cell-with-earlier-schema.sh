@@ -16,6 +16,7 @@ open_session installation "$CELL_1_DSN"
 run_in_session installation "SELECT pg_advisory_lock(hashtextextended('cellshift installation', 4))" >/dev/null || exit
 restart_processes
 for _ in 1 2 3 4; do
-  expect_match "result of a read" '^(2|.*57P03|.*40001)$' "$(try_sql "$(get_router_dsn 1)" "SELECT count(*) FROM proj WHERE org = 1" | head -1)"
+  result=$(try_sql "$(get_router_dsn 1)" "SELECT count(*) FROM proj WHERE org = 1" | head -1)
+  if [[ $result =~ ^[0-9]+$ ]]; then expect_equal "row count" 2 "$result"; else expect_match "result of a read" '57P03|40001' "$result"; fi
 done
 finish_case
