@@ -151,6 +151,13 @@ func readSplitDigest(ctx context.Context, querier pg.Querier, ignoredOIDs []uint
 	if hasAttachments {
 		attachedTablesSQL += " UNION ALL " + fmt.Sprintf(attachmentsFormat, ignoredList)
 	}
+	hasRenames, err := hasRelation(ctx, querier, renamesTable)
+	if err != nil {
+		return digest, err
+	}
+	if hasRenames {
+		attachedTablesSQL += " UNION ALL " + formerTableNamesSQL
+	}
 	digest.objectDigestSQL = fmt.Sprintf(digestFormat, tablesCondition, "CASE WHEN cardinality(ARRAY[NULL"+dependencies.String()+"]) > 0 THEN 'now'::timestamptz::text END, "+fileSumSQL,
 		relationContentsSQL+" UNION ALL "+selectVersions(objectVersionsSQL)+" UNION ALL "+replicaWriteSQL+" UNION ALL "+attachedTablesSQL)
 	err = querier.QueryRow(ctx, digest.objectDigestSQL, ignoredOIDs).Scan(&digest.objects, nil, &digest.fileSum)

@@ -24,3 +24,20 @@ func TestRevertedAttachmentChangesDigest(t *testing.T) {
 	_, err := earlier.CheckUnchangedExceptPartitions(t.Context(), conn)
 	require.ErrorIs(t, err, catalog.ErrChanged)
 }
+
+func TestRevertedTableRenameChangesFingerprints(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ changeSQL, revertSQL, changedTable string }{
+		"table":     {"ALTER TABLE note RENAME TO other", "ALTER TABLE other RENAME TO note", "note"},
+		"partition": {"ALTER TABLE event_0 RENAME TO other", "ALTER TABLE other RENAME TO event_0", "event"},
+		"schema":    {"CREATE SCHEMA other; ALTER TABLE event_0 SET SCHEMA other", "ALTER TABLE other.event_0 SET SCHEMA public", "event"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			earlier, conn := readCatalogBefore(t, test.changeSQL, test.revertSQL)
+			require.ErrorIs(t, earlier.CheckUnchanged(t.Context(), conn), catalog.ErrChanged)
+			earlier, later := readCatalogsAround(t, test.changeSQL, test.revertSQL)
+			require.Equal(t, []string{test.changedTable}, listDifferentTables(earlier, earlier.Fingerprints, later.Fingerprints))
+		})
+	}
+}

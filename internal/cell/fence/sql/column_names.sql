@@ -36,11 +36,17 @@ BEGIN
 END $$;
 
 -- Records the name of each column of fenced_root that this transaction has altered. A rename cannot be told from other changes here.
+-- The column numbers 0 and -1 stand for the name and the schema of the table, or of a partition.
 CREATE OR REPLACE FUNCTION cellshift.record_altered_columns(fenced_root oid) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     INSERT INTO cellshift.altered_column SELECT attrelid, attnum, attname, xmin::text FROM pg_attribute
-    WHERE attrelid = fenced_root AND attnum > 0 AND NOT attisdropped AND age(xmin) <= 0 ON CONFLICT DO NOTHING;
+    WHERE attrelid = fenced_root AND attnum > 0 AND NOT attisdropped AND age(xmin) <= 0
+    UNION ALL
+    SELECT pg_class.oid, names.*, concat(pg_class.xmin, '/', pg_namespace.xmin)
+    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace, LATERAL (VALUES (0, relname), (-1, nspname)) AS names
+    WHERE pg_class.oid = ANY (ARRAY(SELECT cellshift.list_members(fenced_root))) AND (age(pg_class.xmin) <= 0 OR age(pg_namespace.xmin) <= 0)
+    ON CONFLICT DO NOTHING;
 END $$;
 
 -- The saved names that a column no longer has, or with former_label, that a label of the enum column no longer has. current_name is empty after a drop.
