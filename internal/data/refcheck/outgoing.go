@@ -199,11 +199,11 @@ func (check *outgoingCheck) compareRows(reference *tenancy.Reference, keys []ext
 			check.findings.addKey(reference, causeCaptured, key, nil)
 		case key.hashes == "":
 			// The tenant may yet insert an owned row with the key, and a move copies a shared one.
-			check.resolved.add(reference, key, reference.Parent.Kind == tenancy.KindReference || reference.Parent.Kind == tenancy.KindLocal)
+			check.resolveKey(reference, key, reference.Parent.Kind == tenancy.KindReference || reference.Parent.Kind == tenancy.KindLocal)
 		case targetHashes == "" && reference.Parent.Kind == tenancy.KindShared:
 			copied, check.copiedKeys = append(copied, key), append(check.copiedKeys, key.identify(reference))
 		case key.hashes == targetHashes && isOwnedHere:
-			check.resolved.add(reference, key, true)
+			check.resolveKey(reference, key, true)
 		case key.owner != "":
 			check.findings.addKey(reference, causeOtherTenant, key, nil)
 		case !isOwnedHere:
@@ -218,6 +218,13 @@ func (check *outgoingCheck) compareRows(reference *tenancy.Reference, keys []ext
 	relation, texts := formatKeyRelation(copied, func(key externalKey) []string { return key.sourceValues })
 	return check.selectForReferences(reference.Parent, fmt.Sprintf("FROM %s %s WHERE EXISTS (SELECT FROM %s WHERE %s)",
 		reference.Parent.GetRelation(), alias, relation, reference.GetLookupCondition(alias, texts)))
+}
+
+// resolveKey takes the arguments of resolvedKeys.add.
+func (check *outgoingCheck) resolveKey(reference *tenancy.Reference, key externalKey, isEqual bool) {
+	if !check.resolved.add(reference, key, isEqual) {
+		check.findings.addKey(reference, causeTooManyKeys, key, nil)
+	}
 }
 
 func listDifferentColumns(reference *tenancy.Reference, sourceHashes, targetHashes string) (columns []tenancy.Column) {

@@ -29,7 +29,7 @@ func (checker *Checker) HasReferenceTableKeys() bool {
 func (checker *Checker) listUnfencedSelections() (selections []string) {
 	for reference, keys := range checker.resolved.getEqualKeys() {
 		parent := checker.Target.Schema.GetTable(reference.Parent.Name)
-		if parent != nil && isEnforcedForTenant(reference) && (parent.Kind == tenancy.KindLocal || parent.Kind == tenancy.KindOwned) {
+		if parent != nil && isEnforcedForTenant(reference) && hasUnfencedRows(parent) {
 			relation, texts := formatKeyRelation(keys, func(key externalKey) []string { return key.targetValues })
 			selections = append(selections, fmt.Sprintf("FROM %s %s, %s WHERE %s", parent.GetRelation(), alias, relation, reference.GetLookupCondition(alias, texts)))
 		}

@@ -9,13 +9,19 @@ import (
 	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
-// maxResolvedKeys bounds the memory of resolvedKeys. A key that does not fit is looked up again.
-const maxResolvedKeys = 100_000
+const (
+	// maxCachedKeys bounds the memory of the keys that no later check needs. One that does not fit is looked up again.
+	maxCachedKeys = 100_000
+	// maxUnfencedKeys bounds the keys of local and built-in rows. No trigger records a change of those, so each cutover's pause compares them all.
+	maxUnfencedKeys = 100_000
+)
 
 // resolvedKeys has the external keys that a Checker has examined, and that had no violation.
 type resolvedKeys struct {
 	mutex sync.Mutex
 	keys  map[resolvedKey]bool
+	// unfencedCount of keys count toward maxUnfencedKeys, and the others toward maxCachedKeys.
+	unfencedCount int
 	// equalKeys are what HasChangedRows compares again.
 	equalKeys map[*tenancy.Reference][]externalKey
 	// children has the tables with an external key, resolved or not.
@@ -31,7 +37,7 @@ type resolvedKey struct {
 func (resolved *resolvedKeys) clear() {
 	resolved.mutex.Lock()
 	defer resolved.mutex.Unlock()
-	resolved.keys, resolved.equalKeys, resolved.children = map[resolvedKey]bool{}, map[*tenancy.Reference][]externalKey{}, nil
+	resolved.keys, resolved.unfencedCount, resolved.equalKeys, resolved.children = map[resolvedKey]bool{}, 0, map[*tenancy.Reference][]externalKey{}, nil
 }
 
 func (resolved *resolvedKeys) contains(key resolvedKey) bool {
@@ -41,23 +47,40 @@ func (resolved *resolvedKeys) contains(key resolvedKey) bool {
 }
 
 // add records key. isEqual says that the key is resolved only while both cells have the same row, or none.
-func (resolved *resolvedKeys) add(reference *tenancy.Reference, key externalKey, isEqual bool) {
+// It returns false if the pause must compare that row, and maxUnfencedKeys is reached.
+func (resolved *resolvedKeys) add(reference *tenancy.Reference, key externalKey, isEqual bool) bool {
 	resolved.mutex.Lock()
 	defer resolved.mutex.Unlock()
-	identity := key.identify(reference)
-	if len(resolved.keys) >= maxResolvedKeys || resolved.keys[identity] {
-		return
+	identity, isUnfenced := key.identify(reference), isEqual && hasUnfencedRows(reference.Parent)
+	switch {
+	case resolved.keys[identity], !isUnfenced && resolved.countFreeCacheEntries() == 0:
+		return true
+	case isUnfenced && resolved.unfencedCount == maxUnfencedKeys:
+		return false
+	case isUnfenced:
+		resolved.unfencedCount++
 	}
 	resolved.keys[identity] = true
 	if isEqual {
 		resolved.equalKeys[reference] = append(resolved.equalKeys[reference], key)
 	}
+	return true
+}
+
+// hasUnfencedRows reports whether the external rows of table are local or built-in.
+func hasUnfencedRows(table *tenancy.Table) bool {
+	return table.Kind == tenancy.KindLocal || table.Kind == tenancy.KindOwned
+}
+
+// countFreeCacheEntries needs the mutex.
+func (resolved *resolvedKeys) countFreeCacheEntries() int {
+	return maxCachedKeys - (len(resolved.keys) - resolved.unfencedCount)
 }
 
 func (resolved *resolvedKeys) addCopiedKeys(keys []resolvedKey) {
 	resolved.mutex.Lock()
 	defer resolved.mutex.Unlock()
-	for _, key := range keys[:min(len(keys), maxResolvedKeys-len(resolved.keys))] {
+	for _, key := range keys[:min(len(keys), resolved.countFreeCacheEntries())] {
 		resolved.keys[key] = true
 	}
 }

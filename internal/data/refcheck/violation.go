@@ -78,6 +78,8 @@ const (
 	causeOtherTenantReferrer
 	// A row on the target references a key that it lacked, and that the tenant brings.
 	causeResidentReferrer
+	// The referenced row is local or built-in, and beyond maxUnfencedKeys.
+	causeTooManyKeys
 )
 
 // finding accumulates one Violation.
@@ -210,6 +212,12 @@ func (current *finding) describe(source, target domain.CellName) (problem, remed
 		return fmt.Sprintf("the tenant references %s of other tenants, which the move leaves on cell %s", rows, source), "clear the references, or correct the rules of the two tables"
 	case causeCaptured:
 		return fmt.Sprintf("the tenant references %s missing on cell %s, whose keys name unrelated rows on cell %s", rows, source, target), "clear the references"
+	case causeTooManyKeys:
+		remedy = "clear the references"
+		if reference.Parent.Kind == tenancy.KindLocal {
+			remedy = fmt.Sprintf("mark %s `reference`, so that its changes are recorded", reference.Parent.Name)
+		}
+		return fmt.Sprintf("the tenant references %s more than the %d local or built-in rows that a cutover can compare", rows, maxUnfencedKeys), remedy
 	case causeResidentReferrer:
 		return fmt.Sprintf("the tenant's keys are named by %s that cell %s already had", rows, cmp.Or(target, source)), "clear the references, which dangled before the move"
 	case causeUnownedReferrer:
