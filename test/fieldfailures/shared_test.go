@@ -23,12 +23,15 @@ var sharedApplication = application{
 	targetRows: "INSERT INTO users VALUES (2, 'bob', NULL)",
 }
 
-// rewriteImmutableRows changes the source's rows without the fence, as DDL can. The job then restarts, as it does after DDL.
+// rewriteImmutableRows changes the source's rows without the fence, and gives their tables new files, as DDL does. The job then restarts.
 func (f *fixture) rewriteImmutableRows(sql string) {
 	f.t.Helper()
 	conn := pgtest.Connect(f.t, f.GetAdminDSN(source))
 	require.NoError(f.t, fence.EnableMoverSession(f.t.Context(), conn))
+	f.Kill(moverName)
 	f.execInSession(conn, sql)
+	pgtest.Exec(f.t, f.GetAdminDSN(source), pgtest.QueryValue[string](f.t, f.GetAdminDSN(source),
+		"SELECT 'VACUUM FULL ' || string_agg(quoted_name, ', ') FROM cellshift.fenced_table WHERE definition ? 'is_immutable'"))
 	f.Restart(moverName)
 }
 

@@ -16,6 +16,9 @@ func (applier *Applier) DeferImmutableCollisions() {
 	applier.immutableCollisions.isEnabled.Store(true)
 }
 
+// AssumeOmittedRows accounts for the rows that an earlier run can have omitted.
+func (applier *Applier) AssumeOmittedRows() { applier.immutableCollisions.hasOmittedRows.Store(true) }
+
 // RequireImmutableRows ends the deferral, and calls copyAllRows if a row has been omitted.
 func (applier *Applier) RequireImmutableRows(copyAllRows func() error) error {
 	deferral := &applier.immutableCollisions

@@ -47,8 +47,8 @@ func (applier *Applier) ResumeReferences(ctx context.Context, table *Table, chan
 	return nil
 }
 
-// resumeAllReferences is ResumeReferences for when changes may have been missed.
-func (applier *Applier) resumeAllReferences(ctx context.Context, table *Table) error {
+// ResumeAllReferences is ResumeReferences for when changes may have been missed.
+func (applier *Applier) ResumeAllReferences(ctx context.Context, table *Table) error {
 	for _, reference := range applier.Catalog.listDeferrableReferences(table) {
 		if err := applier.resumeRecords(ctx, reference, "true"); err != nil {
 			return err

@@ -51,23 +51,6 @@ func (applier *Applier) RefreshSharedRows(ctx context.Context, table *Table, imp
 	return nil
 }
 
-// RefreshAllSharedRows is RefreshSharedRows for every row, for when changes may have been missed.
-func (applier *Applier) RefreshAllSharedRows(ctx context.Context) error {
-	for _, table := range applier.Catalog.shared {
-		imported, err := applier.ListCopiedKeys(ctx, table, nil)
-		if err == nil {
-			err = applier.RefreshSharedRows(ctx, table, imported)
-		}
-		if err == nil {
-			err = applier.resumeAllReferences(ctx, table)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // ReleaseKeptRows makes the immutable rows that an abort has left the cell's own, if the tenant has had another owner since.
 // That owner can have other rows with their keys.
 func ReleaseKeptRows(ctx context.Context, conn *pgx.Conn, lease fence.Lease) error {

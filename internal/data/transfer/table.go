@@ -68,11 +68,12 @@ type Table struct {
 type Catalog struct {
 	// Owned has parents before their children.
 	Owned []*Table
+	// Shared has the tables whose rows are copied and stay on the source.
+	Shared []*Table
 
 	targetSchema *tenancy.Schema
 	byOID        map[uint32]*Table
 	ownedByName  map[string]*Table
-	shared       []*Table
 	// references has every foreign key from a moved table to a shared table.
 	references       []*reference
 	indexCostsReadAt atomic.Pointer[time.Time]
@@ -94,7 +95,7 @@ func NewCatalog(source, target *tenancy.Schema, tenant domain.TenantKey) *Catalo
 			catalog.addAncestors(table, sourceTable)
 			table.assignmentPaths = sourceTable.ListAssignmentPaths()
 		case tenancy.KindShared:
-			catalog.shared = append(catalog.shared, table)
+			catalog.Shared = append(catalog.Shared, table)
 		default:
 			continue
 		}

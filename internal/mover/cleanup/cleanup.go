@@ -134,7 +134,7 @@ func (purge Purge) DeleteRows(ctx context.Context) error {
 	if err := purge.deleteSharedRowRecords(ctx); err != nil {
 		return err
 	}
-	for _, table := range []string{"row_creator", "checked_reference", "removed_edge", "detached_parent", "released_ledger", "covered_ledger"} {
+	for _, table := range []string{"row_creator", "checked_reference", "removed_edge", "detached_parent", "shared_table_copy", "released_ledger", "covered_ledger"} {
 		if err := purge.deleteRecords(ctx, table); err != nil {
 			return err
 		}

@@ -48,7 +48,7 @@ func deleteObsoleteRecords(ctx context.Context, conn *pgx.Conn, tenant domain.Te
 			tables = append(tables, "spooled_change", "source_ledger", "boundary_write", "write_delay")
 		}
 		if status.State == fence.StateActive || status.State == fence.StateExporting {
-			tables = append(tables, "chunk", "target_ledger", "copy_audit_baseline", "detached_parent", "removed_edge", "imported_shared_row", "migrated_copy", "inherited_import", "adopted_row", "released_ledger")
+			tables = append(tables, "chunk", "target_ledger", "copy_audit_baseline", "detached_parent", "removed_edge", "imported_shared_row", "shared_table_copy", "migrated_copy", "inherited_import", "adopted_row", "released_ledger")
 		}
 		if status.State == fence.StateActive {
 			tables = append(tables, "earlier_transaction", "checked_reference")

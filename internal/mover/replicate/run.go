@@ -54,8 +54,10 @@ type run struct {
 	copyAudit *copyaudit.Audit
 	// signatures has the signature under which each owned table is verified, and keySignatures the part on which other tables depend.
 	signatures, keySignatures map[string]chunk.Signature
-	isRemapped                bool
-	mapping                   *remap.Mapping
+	// sharedSignatures is signatures for the shared tables.
+	sharedSignatures map[string]chunk.Signature
+	isRemapped       bool
+	mapping          *remap.Mapping
 	// hasRetainedRows is true if the target has rows from a time when it owned the tenant.
 	hasRetainedRows bool
 

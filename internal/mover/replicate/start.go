@@ -86,7 +86,9 @@ func (run *run) startReplication(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	run.signatures, run.keySignatures = signer{source, target, checkpointID, run.specification, signatureSuffix, hasRetainedRows}.signTables(run.applier.Catalog.Owned)
+	tableSigner := signer{source, target, checkpointID, run.specification, signatureSuffix, hasRetainedRows}
+	run.signatures, run.keySignatures = tableSigner.signTables(run.applier.Catalog.Owned)
+	run.sharedSignatures, _ = tableSigner.signTables(run.applier.Catalog.Shared)
 	options := chunk.LoadOptions{
 		ChunkBytes: run.ChunkBytes, HasRetainedRows: hasRetainedRows, Loader: run.newCopier().NewTileLoader(run.applier, run.Spills.Rows, run.Logger),
 		SourceCollation: source.Catalog.Collation, TargetCollation: target.Catalog.Collation, EstimatedRows: run.estimatedRows,
