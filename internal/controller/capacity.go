@@ -63,6 +63,10 @@ func (c *controller) getCapacity(name string) (capacityBytes, usedBytes int64) {
 	return c.store.Cells.Get(capacityCell).GetCapacityBytes(), usedBytes
 }
 
+func isNearCapacity(capacityBytes, usedBytes int64) bool {
+	return capacityBytes > 0 && float64(usedBytes) > stopCapacityFraction*float64(capacityBytes)
+}
+
 // addCapacityCheck compares what plan needs with the target's capacity. A target that has an old copy needs little more space, so there the result is a warning.
 func (c *controller) addCapacityCheck(plan *cellshiftv1.Plan, planned authority.Tenant, target string) {
 	if plan.GetTargetBytes() == 0 {
@@ -112,7 +116,11 @@ func (c *controller) guardCapacities(ctx context.Context) {
 			job := tenant.GetJob()
 			capacity, usedBytes := c.getCapacity(job.GetTarget())
 			usedBytes += job.GetTargetPeakWalBytes()
-			if capacity == 0 || float64(usedBytes) <= stopCapacityFraction*float64(capacity) || !tenant.IsLoadingTarget() {
+			if !isNearCapacity(capacity, usedBytes) || !tenant.IsLoadingTarget() {
+				continue
+			}
+			// A move that has been ready verifies again after each restart, and stops its own rounds.
+			if job.GetPhase() == cellshiftv1.Phase_PHASE_VERIFYING && c.scheduler.NewStatusView().GetMove(tenant, false).GetProgress().GetVerification() != nil {
 				continue
 			}
 			cause := fmt.Sprintf("cell %s is about to be full: its database and WAL take %s of its capacity of %s; %s",

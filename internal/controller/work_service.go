@@ -119,6 +119,7 @@ func (s workService) describeJob(tenant authority.Tenant) *cellshiftv1.Job {
 		MaxPause:            s.store.GetSettings().GetMaxPause(),
 		ReverseAfterCutover: true, CopyAudit: tenant.GetJobCopyAudit(), IsReverse: record.GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE,
 	}
+	replication.IsTargetFull = isNearCapacity(s.getCapacity(record.GetTarget()))
 	if !replication.GetIsReverse() {
 		replication.CutoverAllowed = tenant.IsCutoverAllowed(s.scheduler.IsWindowOpen()) && !s.store.Cells.Get(record.GetTarget()).GetDraining() &&
 			// Back-pressure can be needed to finish the verification, which precedes the hook.

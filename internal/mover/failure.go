@@ -17,6 +17,7 @@ import (
 	"github.com/cellshift/cellshift/internal/mover/delay"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/schema/catalog"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 // Any error can be transient, for example while a migration has reached only one cell. It fails the job
@@ -27,7 +28,7 @@ const (
 	minDataErrorTimeout   = 5 * time.Second
 	minServerErrorTimeout = 30 * time.Second
 	maxErrorTimeout       = 15 * time.Minute
-	// diskFullTimeout applies until the move is ready. It is short because the copy is the likely cause, and the cell's tenants cannot write.
+	// diskFullTimeout applies unless a failure would delete the copy of a ready move. It is short because the copy is the likely cause.
 	diskFullTimeout = 25 * time.Second
 	// errorResetInterval is the time without a recurrence after which an error counts as resolved.
 	errorResetInterval = time.Minute
@@ -48,6 +49,8 @@ type errorSeries struct {
 type errorClassifier struct {
 	jobStartedAt time.Time
 	series       map[errorKind]errorSeries
+	// keepsCopy is true for a reverse job and a revert, whose failure deletes no row.
+	keepsCopy bool
 }
 
 func newErrorClassifier(jobStartedAt time.Time) *errorClassifier {
@@ -101,7 +104,7 @@ func (classifier *errorClassifier) recordError(err error, progress *cellshiftv1.
 	}
 	if series.count == 0 || hasProgressed || now.Sub(series.latestAt) > resetInterval && !isStalled {
 		workDuration := max(now.Sub(classifier.jobStartedAt), delay.GetCopyDuration(progress))
-		series = errorSeries{firstAt: now, deadline: now.Add(getErrorTimeout(err, workDuration, isReady))}
+		series = errorSeries{firstAt: now, deadline: now.Add(getErrorTimeout(err, workDuration, isReady && !classifier.keepsCopy))}
 	}
 	series.count++
 	series.latestAt, series.stepCount = now, max(series.stepCount, stepCount)
@@ -113,9 +116,11 @@ func countSteps(progress *cellshiftv1.Progress) int64 {
 	return progress.GetChunksCopied() + progress.GetChunksVerified() + progress.GetChunksAudited()
 }
 
-func getErrorTimeout(err error, workDuration time.Duration, isReady bool) time.Duration {
+func getErrorTimeout(err error, workDuration time.Duration, discardsReadyCopy bool) time.Duration {
 	switch {
-	case pg.HasCode(err, pgerrcode.DiskFull) && !isReady:
+	case failpoint.IsEnabled("job/omit-error-timeout"):
+		return 0
+	case pg.HasCode(err, pgerrcode.DiskFull) && !discardsReadyCopy:
 		return diskFullTimeout
 	case errors.Is(err, transfer.ErrClaimedKey):
 		return minServerErrorTimeout

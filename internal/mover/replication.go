@@ -28,6 +28,8 @@ func (job *job) replicateTenant(ctx context.Context) error {
 			if _, isBlocked := errors.AsType[*transfer.BlockedError](err); isBlocked {
 				err = cmp.Or(replication.Delays.RecordWait(delay.KindOther, "the end of this error: "+err.Error(), time.Now()), err)
 			}
+			specification := job.assignment.Load().GetReplication()
+			classifier.keepsCopy = specification.GetIsReverse() || specification.GetIsRevert()
 			err = classifier.classifyError(err, job.getProgress(), time.Now())
 		}()
 		if !current.GetPaused() {

@@ -607,7 +607,9 @@ type Replication struct {
 	SourcePrimaryHosts []string `protobuf:"bytes,90,rep,name=source_primary_hosts,json=sourcePrimaryHosts,proto3" json:"source_primary_hosts,omitempty"`
 	TargetPrimaryHosts []string `protobuf:"bytes,91,rep,name=target_primary_hosts,json=targetPrimaryHosts,proto3" json:"target_primary_hosts,omitempty"`
 	// The move began with a check of the application's roles, so its cutover repeats that check.
-	ChecksRoles   bool `protobuf:"varint,92,opt,name=checks_roles,json=checksRoles,proto3" json:"checks_roles,omitempty"`
+	ChecksRoles bool `protobuf:"varint,92,opt,name=checks_roles,json=checksRoles,proto3" json:"checks_roles,omitempty"`
+	// The target has nearly reached its declared capacity, so the job must write no more rows.
+	IsTargetFull  bool `protobuf:"varint,110,opt,name=is_target_full,json=isTargetFull,proto3" json:"is_target_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,6 +759,13 @@ func (x *Replication) GetTargetPrimaryHosts() []string {
 func (x *Replication) GetChecksRoles() bool {
 	if x != nil {
 		return x.ChecksRoles
+	}
+	return false
+}
+
+func (x *Replication) GetIsTargetFull() bool {
+	if x != nil {
+		return x.IsTargetFull
 	}
 	return false
 }
@@ -3949,7 +3958,7 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\acleanup\x18\n" +
 	" \x01(\v2\x15.cellshift.v1.CleanupH\x00R\acleanup\x124\n" +
 	"\bplanning\x18\v \x01(\v2\x16.cellshift.v1.PlanningH\x00R\bplanningB\b\n" +
-	"\x06action\"\xe3\x06\n" +
+	"\x06action\"\x89\a\n" +
 	"\vReplication\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.cellshift.v1.PhaseR\x05phase\x12'\n" +
 	"\x0fcutover_allowed\x18\x02 \x01(\bR\x0ecutoverAllowed\x121\n" +
@@ -3970,7 +3979,8 @@ const file_cellshift_v1_work_proto_rawDesc = "" +
 	"\x0fchecks_capacity\x18G \x01(\bR\x0echecksCapacity\x120\n" +
 	"\x14source_primary_hosts\x18Z \x03(\tR\x12sourcePrimaryHosts\x120\n" +
 	"\x14target_primary_hosts\x18[ \x03(\tR\x12targetPrimaryHosts\x12!\n" +
-	"\fchecks_roles\x18\\ \x01(\bR\vchecksRoles\"\xbd\x03\n" +
+	"\fchecks_roles\x18\\ \x01(\bR\vchecksRoles\x12$\n" +
+	"\x0eis_target_full\x18n \x01(\bR\fisTargetFull\"\xbd\x03\n" +
 	"\tCopyAudit\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x122\n" +

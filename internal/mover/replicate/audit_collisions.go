@@ -16,9 +16,9 @@ func (rounds *roundApplier) settleReferences(ctx context.Context) (missing strin
 	return missing, err
 }
 
-// finishAuditWithoutRounds follows a collision that ends reverse replication. After a gap in the log every
+// finishAuditWithoutRounds follows an error that ends reverse replication, which cause describes. After a gap in the log every
 // difference counts as explained, so a comparison without rounds preserves all that the audit would.
-func (auditor *auditor) finishAuditWithoutRounds(ctx context.Context) error {
+func (auditor *auditor) finishAuditWithoutRounds(ctx context.Context, cause string) error {
 	audit := auditor.specification.GetCopyAudit()
 	if auditor.copyAudit == nil || !auditor.GetSpecification().GetIsReverse() || !audit.GetHasLogGap() || audit.GetRestoration() != nil ||
 		audit.GetState() != cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING {
@@ -31,8 +31,8 @@ func (auditor *auditor) finishAuditWithoutRounds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The comparison has read only the old copy's rows, and that copy lacks at least the row that has collided.
+	// The comparison has read only the old copy's rows, and that copy lacks at least the change that has failed.
 	result.ExplainedCount = max(result.GetExplainedCount(), 1)
-	result.Differences = append(result.Differences, "a row of the owner collides on the old cell; the keys that exist only on the owner were not listed")
+	result.Differences = append(result.Differences, cause+"; the keys that exist only on the owner were not listed")
 	return auditor.reportAuditResult(ctx, result)
 }

@@ -39,13 +39,18 @@ func (maintainer *targetMaintainer) checkSpaceForCopy(ctx context.Context) (isMe
 		remainingFraction = max(0, 1-float64(progress.GetBytesCopied())/float64(max(1, progress.GetBytesEstimated())))
 	}
 	err = maintainer.checkFreeSpace(ctx, maintainer.target.Control, remainingFraction)
-	if !pg.HasCode(err, pgerrcode.InvalidSchemaName, pgerrcode.UndefinedFunction, pgerrcode.InsufficientPrivilege, pgerrcode.FeatureNotSupported) {
+	if !isSpaceUnknown(err) {
 		return err == nil, err
 	}
 	if problem := preflight.CheckUnknownSpace(maintainer.target.Name, progress.GetBytesEstimated()); problem != nil && !maintainer.specification.GetChecksCapacity() && remainingFraction == 1 {
 		return false, fmt.Errorf("%w: %s; %s", transfer.ErrUnmovable, problem.GetDescription(), problem.GetRemedy())
 	}
 	return false, nil
+}
+
+// isSpaceUnknown reports whether err, of checkFreeSpaceSQL, means that the cell cannot measure its free space.
+func isSpaceUnknown(err error) bool {
+	return pg.HasCode(err, pgerrcode.InvalidSchemaName, pgerrcode.UndefinedFunction, pgerrcode.InsufficientPrivilege, pgerrcode.FeatureNotSupported)
 }
 
 // checkFreeSpace fails with SQLSTATE 53100 unless the target's volumes have room for fraction of the tenant's rows, and a margin for its residents.

@@ -29,6 +29,7 @@ type roundApplier struct {
 	changeRate changeRate
 	edges      *edges.Tracker
 	regulator  *backpressure.Regulator
+	spaceCheck spaceCheck
 }
 
 // round is the result of applying one batch.
@@ -104,7 +105,7 @@ func (rounds *roundApplier) runRound(ctx context.Context, freeze *cutover.Freeze
 	if len(result.batch.Changes) > 0 {
 		rounds.standbys.RequireMarker(result.batch.GetMarker())
 	}
-	hasListedEdges, err := true, rounds.applyBatch(ctx, result, isFinal)
+	hasListedEdges, err := true, rounds.applyWithinFreeSpace(ctx, result, isFinal)
 	if err == nil && !isFinal {
 		hasListedEdges, err = rounds.edges.ListRemovedEdges(ctx, copiedTables, result.batch.IsComplete())
 	}

@@ -146,7 +146,9 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 	case transfer.IsBlockedByOtherMove(err):
 		return cmp.Or(run.evictLostRows(jobContext), err)
 	case transfer.IsCollision(err):
-		return cmp.Or(run.auditor.finishAuditWithoutRounds(jobContext), err)
+		return cmp.Or(run.auditor.finishAuditWithoutRounds(jobContext, "a row of the owner collides on the old cell"), err)
+	case errors.Is(err, errTargetFull):
+		return cmp.Or(run.auditor.finishAuditWithoutRounds(jobContext, "the old cell has no space for the owner's changes"), err)
 	}
 	return err
 }
