@@ -48,7 +48,7 @@ func (job *job) cleanUp(ctx context.Context, current *assignment) error {
 	}
 	if !current.GetCleanup().GetDeleteRows() {
 		if err := useBothCells(ctx, current, func(ctx context.Context, owner, oldCopy *pgx.Conn) error {
-			return checkpoint.RecordCoverage(ctx, owner, oldCopy, job.lease.Tenant)
+			return checkpoint.RecordCoverage(ctx, owner, oldCopy, job.lease)
 		}); err != nil {
 			return err
 		}
@@ -205,7 +205,7 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 				return err
 			}
 		}
-		if _, err := fence.ClearCascadedChanges(ctx, target.Control, job.lease.Tenant); err != nil {
+		if _, err := fence.ClearCascadedChanges(ctx, target.Control, job.lease); err != nil {
 			return err
 		}
 		if err := target.CheckCatalog(ctx); err != nil { // The cleared changes can be in a new table.

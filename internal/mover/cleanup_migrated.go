@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/data/verify"
@@ -39,7 +41,9 @@ func (job *job) preserveUnauditedRows(ctx context.Context, target *cells.Endpoin
 	if err != nil {
 		return err
 	}
-	return fence.MarkMigrationWritesAudited(ctx, target.Control, job.lease.Tenant, writes)
+	return transfer.UseLease(ctx, target.Writes, job.lease, func(conn *pgx.Conn) error {
+		return fence.MarkMigrationWritesAudited(ctx, conn, job.lease.Tenant, writes)
+	})
 }
 
 // reportPreservedRows follows the deletion of a copy. It also covers the rows that an earlier try has preserved.

@@ -126,11 +126,11 @@ func TestLostLedgerIsFoundAfterItsDeletionUnlessItWasCovered(t *testing.T) {
 	require.Empty(t, findLostCheckpoint())
 
 	f.source.ExecAsMover(t, "UPDATE cellshift.log_marker SET marker_number = 0")
-	require.NoError(t, RecordCoverage(ctx, f.source.Conn, f.target.Conn, tenant))
+	require.NoError(t, RecordCoverage(ctx, f.source.Conn, f.target.Conn, movertest.Lease))
 	require.Equal(t, end.ID, findLostCheckpoint())
 
 	f.source.ExecAsMover(t, "UPDATE cellshift.log_marker SET marker_number = 1")
-	require.NoError(t, RecordCoverage(ctx, f.source.Conn, f.target.Conn, tenant))
+	require.NoError(t, RecordCoverage(ctx, f.source.Conn, f.target.Conn, movertest.Lease))
 	f.source.ExecAsMover(t, "DELETE FROM cellshift.log_marker")
 	require.Empty(t, findLostCheckpoint())
 }

@@ -49,12 +49,14 @@ func KeepMarker(ctx context.Context, target *pgx.Conn, lease fence.Lease) error 
 }
 
 // RecordCoverage stores on the source that it covers the ledger of a target whose import has ended, if it does.
-func RecordCoverage(ctx context.Context, source, target *pgx.Conn, tenant domain.TenantKey) error {
-	id, isCovered, err := readCoverage(ctx, source, target, tenant)
+// It stores nothing once a later lease has reached the source, whose history that lease can have replaced.
+func RecordCoverage(ctx context.Context, source, target *pgx.Conn, lease fence.Lease) error {
+	id, isCovered, err := readCoverage(ctx, source, target, lease.Tenant)
 	if !isCovered {
 		return err
 	}
-	if _, err := source.Exec(ctx, "INSERT INTO cellshift.covered_ledger VALUES ($1, $2) ON CONFLICT DO NOTHING", tenant, id); err != nil {
+	if _, err := source.Exec(ctx, `INSERT INTO cellshift.covered_ledger SELECT $1::text, $2::text
+		WHERE EXISTS (SELECT FROM cellshift.lease WHERE tenant = $1 AND generation <= $3 FOR SHARE) ON CONFLICT DO NOTHING`, lease.Tenant, id, lease.Generation); err != nil {
 		return fmt.Errorf("record the covered ledger: %w", err)
 	}
 	return nil

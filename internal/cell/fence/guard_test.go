@@ -229,7 +229,7 @@ func TestNeighbourCascadesIntoFencedCopy(t *testing.T) {
 
 	require.ErrorIs(t, fence.MarkDrained(f.ctx, f.admin, returnLease, 2, 0), fence.ErrImportChanged)
 	for _, expected := range []bool{true, false} {
-		found, err := fence.ClearCascadedChanges(f.ctx, f.admin, "1")
+		found, err := fence.ClearCascadedChanges(f.ctx, f.admin, returnLease)
 		require.NoError(t, err)
 		require.Equal(t, expected, found)
 	}

@@ -86,10 +86,10 @@ func EnableMoverSession(ctx context.Context, conn *pgx.Conn) error {
 
 // ClearCascadedChanges reports whether a neighbour's foreign key action has changed the cell's
 // fenced rows of tenant, and deletes that record. MarkDrained fails while the record exists.
-// The caller must discard its verification results in the same transaction.
-func ClearCascadedChanges(ctx context.Context, querier pg.Querier, tenant domain.TenantKey) (found bool, err error) {
-	tag, err := querier.Exec(ctx, "DELETE FROM cellshift.cascaded_change WHERE tenant = $1", tenant)
-	return tag.RowsAffected() > 0, wrapError("clear cascaded changes", tenant, err)
+// The caller must discard its verification results in the same transaction. It deletes nothing unless the cell is importing under lease.
+func ClearCascadedChanges(ctx context.Context, querier pg.Querier, lease Lease) (found bool, err error) {
+	tag, err := querier.Exec(ctx, "DELETE FROM cellshift.cascaded_change USING ("+GetLeaseCheckSQL(lease)+") AS lease WHERE tenant = $1", lease.Tenant)
+	return tag.RowsAffected() > 0, wrapError("clear cascaded changes", lease.Tenant, err)
 }
 
 // GetExportPredicate returns a condition that holds if the tenant is exporting under lease,

@@ -109,7 +109,7 @@ func (r *Recovery) PromoteOldCopy(ctx context.Context, lost authority.Tenant, co
 			return err
 		}
 		// No owner is left with which an action's or a migration's change of the copy could disagree.
-		if _, err := fence.ClearCascadedChanges(ctx, s, lost.Key); err != nil {
+		if _, err := fence.ClearCascadedChanges(ctx, s, lease); err != nil {
 			return err
 		}
 		if err := fence.MarkDrained(ctx, s.Conn, lease, domain.Attempt(leased.Attempt), promotionStandbyTimeout); err != nil {

@@ -229,7 +229,7 @@ func readRecords(ctx context.Context, applier *transfer.Applier) (map[string][]c
 		if _, err := conn.Exec(ctx, `DELETE FROM cellshift.chunk WHERE tenant = $1 AND epoch <> $2`, tenant, applier.Lease.Epoch); err != nil {
 			return err
 		}
-		hasChanged, err := fence.ClearCascadedChanges(ctx, conn, tenant)
+		hasChanged, err := fence.ClearCascadedChanges(ctx, conn, applier.Lease)
 		if err == nil && hasChanged {
 			_, err = conn.Exec(ctx, `UPDATE cellshift.chunk SET verified_signature = 'void', planned_signature = '', sweep = NULL WHERE tenant = $1`, tenant)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/cell/changelog"
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
 	"github.com/cellshift/cellshift/internal/util/sliceutil"
@@ -79,6 +80,7 @@ func (applier *Applier) ReadRemovedEdges(ctx context.Context, appliedIDs []int64
 			return err
 		}
 		var queries pgx.Batch
+		queries.Queue(fence.GetLeaseCheckSQL(applier.Lease))
 		// Only a custom plan hashes appliedIDs.
 		queries.Queue("SELECT set_config('synchronous_commit', 'off', true), set_config('plan_cache_mode', 'force_custom_plan', true)")
 		queries.Queue("DELETE FROM cellshift.removed_edge WHERE id = ANY ($1)", appliedIDs)

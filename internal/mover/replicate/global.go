@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/feature/global"
 	"github.com/cellshift/cellshift/internal/mover/cells"
@@ -125,6 +126,7 @@ func (cellChecks *cellChecker) discardFormerRequests(ctx context.Context) error 
 	if len(names) == 0 {
 		return nil
 	}
-	_, err := cellChecks.source.Control.Exec(ctx, `DELETE FROM cellshift.assignment_request WHERE tenant = $1 AND relation = ANY ($2)`, cellChecks.Lease.Tenant, names)
+	_, err := cellChecks.source.Control.Exec(ctx, `DELETE FROM cellshift.assignment_request WHERE tenant = $1 AND relation = ANY ($2) AND `+fence.GetExportPredicate(cellChecks.Lease),
+		cellChecks.Lease.Tenant, names)
 	return err
 }
