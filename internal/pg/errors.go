@@ -18,6 +18,9 @@ var dataErrorClasses = []string{"22", "23", "2F", "38", "39", "54", "P0"}
 // on a unique index or an exclusion constraint is not such an error, since it depends on other rows.
 func IsDataError(err error) bool {
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	if isServerError && serverError.Code == pgerrcode.InternalError {
+		return serverError.Routine == "findoprnd_recurse" // The server sends an empty tsquery in a binary form that it cannot read.
+	}
 	return isServerError && len(serverError.Code) == 5 && slices.Contains(dataErrorClasses, serverError.Code[:2]) &&
 		!HasCode(err, pgerrcode.UniqueViolation, pgerrcode.ExclusionViolation)
 }
