@@ -5,12 +5,16 @@
 -- functions which tables share: one plan for the table, and one for each table that is looked up.
 -- The shortcut runs with the writer's search_path, and must qualify every name.
 
+-- A function has at most 100 parameters, and each column that the fence reads needs two.
+CREATE OR REPLACE FUNCTION cellshift.has_too_many_columns(root oid) RETURNS boolean
+LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM cellshift.fenced_table WHERE relation = root AND jsonb_array_length(definition -> 'columns') > 44);
+
 -- The type of a parameter must be built in, or the function would prevent DROP TYPE. The arguments are parameters of create_trigger_callee.
 CREATE OR REPLACE FUNCTION cellshift.list_image_columns(root oid, column_names text[])
 RETURNS TABLE (name text, quoted_name text, type_name text, can_be_parameter boolean, has_binary_equality boolean, is_nullable boolean, old_argument text, new_argument text)
 LANGUAGE sql STABLE AS $$
     SELECT attname, cellshift.quote_name(attname), format('%s.%I', typnamespace::regnamespace, typname),
-        atttypid < 16384 AND attcollation IN (0, 'pg_catalog."default"'::regcollation),
+        atttypid < 16384 AND attcollation IN (0, 'pg_catalog."default"'::regcollation) AND NOT cellshift.has_too_many_columns(root),
         atttypid = ANY ('{int2, int4, int8, uuid, bool, date, timestamp, timestamptz, text, varchar}'::regtype[]) AND attcollation IN (0, 'pg_catalog."default"'::regcollation),
         NOT attnotnull, 'old_column_' || attnum::text, 'new_column_' || attnum::text
     FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
@@ -136,11 +140,12 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.create_reference_lookups(root oid, bound jsonb, salt text, INOUT call text, OUT function_names text[])
 LANGUAGE plpgsql AS $$
 DECLARE
-    checked_call text := call;
+    checked_call text := CASE WHEN cellshift.has_too_many_columns(root) THEN 'NULL' ELSE call END;
     reference record;
 BEGIN
     FOR reference IN
         SELECT * FROM jsonb_to_recordset(bound -> 'reference_chains') AS chains("column" text, chain jsonb), cellshift.list_image_columns(root, ARRAY["column"])
+        WHERE NOT cellshift.has_too_many_columns(root)
     LOOP
         function_names := function_names || cellshift.create_chain_lookup(reference.chain, reference.type_name, salt);
         checked_call := format(E'cellshift.check_referenced_owner(%s,\n            CASE WHEN %s IS NOT NULL AND (%s OPERATOR(pg_catalog.=) %2$s) IS NOT TRUE THEN %4$s(%2$s, %5$L) END)',
