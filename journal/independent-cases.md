@@ -58,4 +58,4 @@ In each, the check of about 1.8 million operations and 4.4 million rows passed, 
 | Longest write, ms | 846, 799, 812 | 699, 905, 630 |
 | Audit and purge, s | Unfinished, unfinished, 43.2 | 51.9, unfinished, 49.1 |
 
-No difference is shown. The pause is missing, because the benchmark's `AddAttempts` counts no move that is being purged. That defect is open.
+No difference is shown. The pause is missing, because the benchmark's `AddAttempts` then counted no move that was being purged.

@@ -60,7 +60,7 @@ func (figures Figures) AddAttempts(moves []*cellshiftv1.Move) {
 				firstCommitCount++
 			}
 		}
-		if move.GetPhase() == cellshiftv1.Phase_PHASE_MOVED {
+		if move.GetPhase() >= cellshiftv1.Phase_PHASE_MOVED && move.GetPhase() <= cellshiftv1.Phase_PHASE_DONE {
 			pauses = append(pauses, time.Duration(move.GetPauseMs()*float64(time.Millisecond)))
 		}
 	}

@@ -93,7 +93,7 @@ func TestAttemptsCountFirstCommits(t *testing.T) {
 	figures := Figures{}
 	figures.AddAttempts([]*cellshiftv1.Move{
 		{Phase: cellshiftv1.Phase_PHASE_MOVED, Attempts: []*cellshiftv1.CutoverAttempt{{Committed: true}}},
-		{Phase: cellshiftv1.Phase_PHASE_MOVED, Attempts: []*cellshiftv1.CutoverAttempt{{}, {Committed: true}}},
+		{Phase: cellshiftv1.Phase_PHASE_PURGING, Attempts: []*cellshiftv1.CutoverAttempt{{}, {Committed: true}}},
 		{Phase: cellshiftv1.Phase_PHASE_FAILED, Attempts: []*cellshiftv1.CutoverAttempt{{Committed: true, RolledBack: true}}},
 	})
 	require.Subset(t, figures, Figures{"cutovers": 2, "first_attempts_committed": 1, "aborted_attempts": 2})
