@@ -1,7 +1,7 @@
 // Package tenantsequence moves the sequences that the tenancy file declares as one tenant's own.
 //
 // A sequence has no change log, and nextval passes no fence. So a move defines the sequence on the target
-// before its cutover, and after the seal exhausts the source's and gives its position to the target's.
+// before its cutover, and after the seal exhausts the source's and saves its position for the target's activation.
 package tenantsequence
 
 import (
@@ -63,7 +63,8 @@ func (expected definition) formatStatements(actual definition) (statements []str
 	if actual.Name == "" {
 		statements = append(statements, "CREATE SEQUENCE "+expected.Name+" "+expected.Options)
 	} else if actual.Options != expected.Options {
-		statements = append(statements, "ALTER SEQUENCE "+expected.Name+" "+expected.Options+" RESTART")
+		statements = append(statements, "ALTER SEQUENCE "+expected.Name+" "+expected.Options+" RESTART",
+			fmt.Sprintf("SELECT pg_catalog.setval(%[1]s, cellshift.get_sequence_limit(%[1]s))", pg.QuoteLiteral(expected.Name))) // RESTART has made it usable.
 	}
 	if actual.Owner != expected.Owner && (!actual.IsOwnerSuperuser || !expected.IsOwnerSuperuser) {
 		statements = append(statements, "ALTER SEQUENCE "+expected.Name+" OWNER TO "+pg.QuoteIdentifier(expected.Owner))

@@ -25,11 +25,11 @@ type Transfer struct {
 	Source, Target *pgx.Conn
 }
 
-// MovePositions exhausts the sequences of the source, which attempt has sealed, and gives the target's their positions, which
-// can be lower after a restart. Whoever undoes the seal also restores the source's. It can return ErrInUse.
+// MovePositions exhausts the sequences of the source, which attempt has sealed, and saves their positions on the target.
+// The activation restores them there, and whoever undoes the seal on the source. It can return ErrInUse.
 func (transfer Transfer) MovePositions(ctx context.Context, attempt domain.Attempt) error {
 	results, err := transfer.Source.PgConn().Exec(ctx, fmt.Sprintf(`SET LOCAL lock_timeout = '100ms';
-		SELECT pg_catalog.format('SELECT pg_catalog.setval(%%L, %%L, %%L)', quoted_name, last_value, is_called) FROM cellshift.exhaust_sequences(%s, %d, %s)`,
+		SELECT pg_catalog.format('SELECT cellshift.save_sequence_position(%%L)', saved) FROM cellshift.exhaust_sequences(%s, %d, %s) AS saved`,
 		pg.QuoteLiteral(transfer.Lease.Tenant), attempt, pg.QuoteArray(transfer.Names))).ReadAll()
 	if pg.HasCode(err, pgerrcode.LockNotAvailable) {
 		return ErrInUse
@@ -46,7 +46,7 @@ func (transfer Transfer) MovePositions(ctx context.Context, attempt domain.Attem
 		err = fence.WaitForStandbys(ctx, transfer.Target)
 	}
 	if err != nil {
-		return fmt.Errorf("set the tenant's sequences on the target: %w", err)
+		return fmt.Errorf("save the positions of the tenant's sequences on the target: %w", err)
 	}
 	return nil
 }

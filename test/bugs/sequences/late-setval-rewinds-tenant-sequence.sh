@@ -15,7 +15,7 @@ setval_messages = []
 def copy_stream(source, destination, is_request):
     with contextlib.suppress(OSError):
         while data := source.recv(65536):
-            is_setval = is_request and b"setval('public.invoice_number_1'" in data
+            is_setval = is_request and b"save_sequence_position('(1,public.invoice_number_1," in data
             if is_setval:
                 setval_messages.append((destination, data))
                 if len(setval_messages) == 1:

@@ -3,7 +3,7 @@
 CREATE OR REPLACE FUNCTION cellshift.get_sequence_limit(quoted_name text) RETURNS bigint
 LANGUAGE sql STABLE RETURN (SELECT CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END FROM pg_sequence WHERE seqrelid = to_regclass(quoted_name));
 
--- Part of the transaction that undoes a seal. No rollback undoes this setval, so a repetition skips a sequence that is no longer exhausted.
+-- Part of the transaction that undoes a seal, or that activates the target. No rollback undoes this setval, so a repetition skips a sequence that is no longer exhausted.
 CREATE OR REPLACE FUNCTION cellshift.restore_sequences(tenant_key text, sealed_attempt bigint) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
@@ -41,7 +41,7 @@ BEGIN
             AND sequence_name IN (SELECT cellshift.list_sequence_names(tenant))
     LOOP
         IF cellshift.is_mover_session() AND cellshift.get_state(tenant_key) NOT IN ('active', 'exporting') THEN
-            PERFORM setval(sequence_oid, cellshift.get_sequence_limit(sequence_name)); -- The cutover gives it the source's position.
+            PERFORM setval(sequence_oid, cellshift.get_sequence_limit(sequence_name)); -- The activation gives it the source's position.
             CONTINUE;
         END IF;
         current_state := cellshift.lock_tenant(tenant_key);

@@ -347,6 +347,7 @@ BEGIN
     IF NOT is_forced THEN
         PERFORM cellshift.check_not_void(tenant_key, attempt);
     END IF;
+    PERFORM cellshift.restore_sequences(tenant_key, attempt);
     UPDATE cellshift.ownership SET state = CASE WHEN is_exporting THEN 'exporting' ELSE 'active' END, epoch = old_epoch + 1,
         owner = (SELECT cell_name FROM cellshift.installation), timeline = 0, has_departed = false
     WHERE tenant = tenant_key;

@@ -27,3 +27,11 @@ BEGIN
         PERFORM setval(sequence_name::regclass, cellshift.get_sequence_limit(sequence_name));
     END LOOP;
 END $$;
+
+-- Saves the source's position of a sequence on the target. The sequence stays exhausted until the activation, since the attempt can still fail.
+CREATE OR REPLACE FUNCTION cellshift.save_sequence_position(saved cellshift.exhausted_sequence) RETURNS void
+LANGUAGE sql AS $$
+    INSERT INTO cellshift.exhausted_sequence SELECT saved.*
+    ON CONFLICT (tenant, quoted_name) DO UPDATE SET attempt = excluded.attempt, last_value = excluded.last_value, is_called = excluded.is_called;
+    SELECT setval(saved.quoted_name::regclass, cellshift.get_sequence_limit(saved.quoted_name));
+$$;
