@@ -80,7 +80,7 @@ type check func(*run, context.Context) ([]*problem, error)
 
 // catalogChecks find the schemas with which a move would lose or change data. Each cutover repeats them.
 var catalogChecks = []check{(*run).checkUnsupported, (*run).checkSharedKeys, (*run).checkLossyTypes, (*run).checkPartitionBounds, (*run).checkTenantContainers,
-	(*run).checkLargeObjects, (*run).checkCronJobs}
+	(*run).checkLargeObjects, (*run).checkCronJobs, (*run).checkServerLocalValues}
 
 // CheckCatalogs returns the blocking problems of the schemas for a move in progress, whose mapping can be nil.
 func CheckCatalogs(ctx context.Context, request Request, mapping *remap.Mapping) ([]*cellshiftv1.Problem, error) {

@@ -14,7 +14,17 @@ import (
 
 // CheckFirstIDRanges refuses a new cell whose shares would exceed the range of an undeclared integer column that can hold their IDs,
 // or that would get no share of a sequence.
+// It also reports the objects that may not accept the values of its shares.
 func CheckFirstIDRanges(ctx context.Context, store idrange.Store, name domain.CellName, dsn domain.DSN, schema *tenancy.Schema) ([]*cellshiftv1.Problem, error) {
+	jumpProblems, err := checkSequenceJumps(ctx, name, dsn, schema)
+	if err != nil {
+		return nil, err
+	}
+	rangeProblems, err := checkRemainingRanges(ctx, store, name, dsn, schema)
+	return append(jumpProblems, rangeProblems...), err
+}
+
+func checkRemainingRanges(ctx context.Context, store idrange.Store, name domain.CellName, dsn domain.DSN, schema *tenancy.Schema) ([]*problem, error) {
 	exhaustedNames, err := idrange.ListExhaustedSequences(ctx, store, name, dsn, schema)
 	if err != nil {
 		return nil, err
@@ -22,7 +32,7 @@ func CheckFirstIDRanges(ctx context.Context, store idrange.Store, name domain.Ce
 	if len(exhaustedNames) > 0 {
 		return []*problem{newBlocker("sequences",
 			fmt.Sprintf("too little of the range of %s is left for a share, so cell %s would repeat the IDs of other cells", strings.Join(exhaustedNames, ", "), name),
-			"on every cell, widen each such sequence and the columns that hold its values, or give it CYCLE if its values may repeat")}, nil
+			"on every cell, widen each such sequence and the columns that hold its values, or give it CYCLE if its values may repeat; if a constraint, a format or a partition bound limits it in error, list it under "+tenancy.AllowedSequenceJumpsKey)}, nil
 	}
 	columns := idrange.ListUnnamedReferences(schema)
 	if len(columns) == 0 {
@@ -38,4 +48,13 @@ func CheckFirstIDRanges(ctx context.Context, store idrange.Store, name domain.Ce
 		sliceutil.Map(columns, func(column tenancy.UndeclaredColumn) tenancy.Declaration {
 			return tenancy.Declaration{Section: "references", Entry: column.FormatEntry(nil), Comment: "This column holds no table's IDs. If it does, write that table instead of none."}
 		})...)}, nil
+}
+
+func checkSequenceJumps(ctx context.Context, name domain.CellName, dsn domain.DSN, schema *tenancy.Schema) ([]*problem, error) {
+	hazards, err := idrange.ListJumpHazards(ctx, name, dsn, schema)
+	return sliceutil.Map(hazards, func(hazard idrange.JumpHazard) *problem {
+		return newUndeclared("sequences", fmt.Sprintf("the share of cell %s would advance sequence %s, possibly past the values that %s accepts", name, hazard.Sequence, hazard.Object),
+			"make that object accept any value, as with a last partition up to MAXVALUE; or state the highest value on every cell with ALTER SEQUENCE ... MAXVALUE; or list the sequence under "+tenancy.AllowedSequenceJumpsKey,
+			tenancy.NewListDeclaration(tenancy.AllowedSequenceJumpsKey, hazard.Sequence, "Everything that uses its values accepts the whole range of its type."))
+	}), err
 }

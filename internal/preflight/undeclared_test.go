@@ -42,7 +42,7 @@ func TestOnlyUniqueKeysThatCanRepeatNeedADeclaration(t *testing.T) {
 			CREATE SEQUENCE ring CYCLE; CREATE TABLE queues (org int, id int GENERATED ALWAYS AS IDENTITY (CYCLE) UNIQUE, number int UNIQUE DEFAULT nextval('ring'));
 			CREATE TABLE jobs (name text PRIMARY KEY)`,
 	}.createRequest(t)
-	request.SourceSchema.UniquePerCell = nil
+	request.SourceSchema.UniquePerCell, request.SourceSchema.ServerLocalValues = nil, tenancy.Patterns{"sequence *"}
 	require.ElementsMatch(t, []string{`- "public.orgs (slug)"`, `- "public.projects (external)"`, `- "public.projects (position)"`, `- "public.projects (lower(path))"`,
 		`- "public.profiles (id)"`, `- "public.profiles (template)"`, `- "public.profiles (pinned)"`, `- "public.bookings (room, during)"`, `- "public.events (id)"`, `- "public.users (email)"`,
 		`- "public.queues (id)"`, `- "public.queues (number)"`,

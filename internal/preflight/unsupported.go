@@ -13,18 +13,19 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
+// containingTypesSQL is the recursive term of a query listed_type(oid). It adds the domains, arrays and composite types that contain those types.
+const containingTypesSQL = `
+	UNION SELECT container FROM listed_type r JOIN (
+		SELECT oid, unnest(ARRAY[typbasetype, typelem]) FROM pg_type WHERE typtype = 'd' OR typcategory = 'A'
+		UNION ALL SELECT t.oid, atttypid FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE attrelid >= 16384 AND attnum > 0
+	) containment(container, part) ON part = r.oid`
+
 // Each query returns (root table, object name) for the tables in $1 and their partitions.
 const (
 	largeObjectColumnsSQL = `
-		WITH RECURSIVE reference_type(oid) AS (
-			SELECT 'oid'::regtype::oid
-			UNION SELECT container FROM reference_type r JOIN (
-				SELECT oid, unnest(ARRAY[typbasetype, typelem]) FROM pg_type WHERE typtype = 'd' OR typcategory = 'A'
-				UNION ALL SELECT t.oid, atttypid FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE attrelid >= 16384 AND attnum > 0
-			) containment(container, part) ON part = r.oid
-		)
+		WITH RECURSIVE listed_type(oid) AS (SELECT 'oid'::regtype::oid ` + containingTypesSQL + `)
 		SELECT attrelid::regclass::text, quote_ident(attname) FROM pg_attribute
-		WHERE attrelid = ANY ($1::oid[]) AND attnum > 0 AND NOT attisdropped AND atttypid = ANY (ARRAY(SELECT oid FROM reference_type))`
+		WHERE attrelid = ANY ($1::oid[]) AND attnum > 0 AND NOT attisdropped AND atttypid = ANY (ARRAY(SELECT oid FROM listed_type))`
 	foreignPartitionsSQL = `
 		SELECT pg_partition_root(ftrelid)::text, ftrelid::regclass::text FROM pg_foreign_table WHERE pg_partition_root(ftrelid) = ANY ($1::oid[])`
 	// The column conperiod exists from PostgreSQL 18.

@@ -63,7 +63,7 @@ type fields map[string]*yaml.Node
 
 func (parser *parser) parseFile(document *yaml.Node) {
 	file := parser.parseFields(document, "the file", "version", "root", "default_columns", "global_home", "tables", "references", "sequences", GuardedRolesKey, UnguardedRolesKey, AllowedDifferencesKey, UniquePerCellKey, AllowedLogicalSlotsKey, TrustedOwnersKey,
-		UnorderedSequencesKey, SequenceLockTimeoutKey, SignUpCellsKey)
+		UnorderedSequencesKey, SequenceLockTimeoutKey, SignUpCellsKey, ServerLocalValuesKey, AllowedSequenceJumpsKey)
 	if file == nil {
 		return
 	}

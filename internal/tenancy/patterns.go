@@ -12,12 +12,14 @@ import (
 
 // The top-level keys whose values are Patterns.
 const (
-	AllowedDifferencesKey  = "allowed_differences"
-	UniquePerCellKey       = "unique_per_cell"
-	AllowedLogicalSlotsKey = "allowed_logical_slots"
-	TrustedOwnersKey       = "trusted_owners"
-	UnorderedSequencesKey  = "unordered_sequences"
-	SignUpCellsKey         = "sign_up_cells"
+	AllowedDifferencesKey   = "allowed_differences"
+	UniquePerCellKey        = "unique_per_cell"
+	AllowedLogicalSlotsKey  = "allowed_logical_slots"
+	TrustedOwnersKey        = "trusted_owners"
+	UnorderedSequencesKey   = "unordered_sequences"
+	SignUpCellsKey          = "sign_up_cells"
+	ServerLocalValuesKey    = "server_local_values"
+	AllowedSequenceJumpsKey = "allowed_sequence_jumps"
 )
 
 // Patterns is a list of names in a tenancy file, in which * matches any text.
@@ -62,6 +64,10 @@ type Acknowledgements struct {
 	TrustedOwners Patterns
 	// UnorderedSequences matches the sequences whose values may decrease after a move.
 	UnorderedSequences Patterns
+	// ServerLocalValues matches the sequences, columns and functions whose values need not continue after a move.
+	ServerLocalValues Patterns
+	// AllowedSequenceJumps matches the sequences whose dependent objects accept the values of any share.
+	AllowedSequenceJumps Patterns
 	// SignUpCells matches the cells that accept a new tenant whose key the application has chosen.
 	SignUpCells Patterns
 	// SequenceLockTimeout is the longest time for which an ordinary grant of a share may block nextval.
@@ -70,13 +76,15 @@ type Acknowledgements struct {
 
 func (parser *parser) parseAcknowledgements(file fields) Acknowledgements {
 	return Acknowledgements{
-		AllowedDifferences:  parser.parsePatterns(file, AllowedDifferencesKey, "table public.notes: owner"),
-		UniquePerCell:       parser.parsePatterns(file, UniquePerCellKey, "public.projects (path)"),
-		AllowedLogicalSlots: parser.parsePatterns(file, AllowedLogicalSlotsKey, "warehouse"),
-		TrustedOwners:       parser.parsePatterns(file, TrustedOwnersKey, "billing"),
-		UnorderedSequences:  parser.parsePatterns(file, UnorderedSequencesKey, "public.labels_id_seq"),
-		SignUpCells:         parser.parsePatterns(file, SignUpCellsKey, "cell-1"),
-		SequenceLockTimeout: parser.parseSequenceLockTimeout(file[SequenceLockTimeoutKey]),
+		AllowedDifferences:   parser.parsePatterns(file, AllowedDifferencesKey, "table public.notes: owner"),
+		UniquePerCell:        parser.parsePatterns(file, UniquePerCellKey, "public.projects (path)"),
+		AllowedLogicalSlots:  parser.parsePatterns(file, AllowedLogicalSlotsKey, "warehouse"),
+		TrustedOwners:        parser.parsePatterns(file, TrustedOwnersKey, "billing"),
+		UnorderedSequences:   parser.parsePatterns(file, UnorderedSequencesKey, "public.labels_id_seq"),
+		ServerLocalValues:    parser.parsePatterns(file, ServerLocalValuesKey, "column public.events.transaction_id"),
+		AllowedSequenceJumps: parser.parsePatterns(file, AllowedSequenceJumpsKey, "public.invoices_id_seq"),
+		SignUpCells:          parser.parsePatterns(file, SignUpCellsKey, "cell-1"),
+		SequenceLockTimeout:  parser.parseSequenceLockTimeout(file[SequenceLockTimeoutKey]),
 	}
 }
 

@@ -63,6 +63,7 @@ func newTypesApplication() application {
 			CREATE EXTENSION ltree SCHEMA extensions; CREATE EXTENSION cube SCHEMA extensions; CREATE EXTENSION isn SCHEMA extensions`,
 		schema: `CREATE TYPE mood AS ENUM ('happy', 'Happy'); CREATE DOMAIN positive_amount AS numeric CHECK (VALUE > 0); CREATE DOMAIN short_text AS varchar(3);
 			CREATE TYPE address AS (street text, mood mood, since date); CREATE TYPE float_range AS RANGE (subtype = float8);`,
+		rules: `server_local_values: ["column *"]` + "\n",
 	}
 	for index, sample := range typeSamples {
 		app.schema += fmt.Sprintf(`CREATE TABLE values_%d (id int PRIMARY KEY, organization_id bigint NOT NULL, value %s, elements %[2]s[]);

@@ -21,7 +21,7 @@ func startEventCluster(t *testing.T, script string, options ...testcluster.Optio
 		pgtest.Exec(t, cluster.GetAppDSN(cellNumber), "CREATE TABLE orgs (id int PRIMARY KEY);"+script)
 	}
 	pgtest.Exec(t, cluster.GetAppDSN(1), "INSERT INTO orgs VALUES (1), (2)")
-	cluster.RegisterCells("root: {table: orgs, key: id}\ndefault_columns: [org]")
+	cluster.RegisterCells("root: {table: orgs, key: id}\ndefault_columns: [org]\nallowed_sequence_jumps: [public.event_id_seq]")
 	return cluster
 }
 

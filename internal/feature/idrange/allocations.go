@@ -316,9 +316,9 @@ func (e *allocationEntry) raiseHigh(high ordinal) {
 // getKnownLimit ignores the guessed limit, and an inferred one that existing IDs already contradict.
 func (e *allocationEntry) getKnownLimit(state *sequence) ordinal {
 	if max(e.High, state.position) <= state.inferredLimit {
-		return min(state.getLimit(), state.inferredLimit)
+		return min(state.getLimit(), state.getDependentLimit(), state.inferredLimit)
 	}
-	return state.getLimit()
+	return min(state.getLimit(), state.getDependentLimit())
 }
 
 // getLimit also applies the guessed limit, until shortly before it would deny a share.

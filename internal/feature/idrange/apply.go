@@ -19,8 +19,10 @@ import (
 var installTemplate string
 
 var (
-	installDigest = fmt.Sprintf("%.16x", sha256.Sum256([]byte(installTemplate+expressionLimitSQL)))
-	installSQL    = strings.NewReplacer("@digest@", installDigest, "@functions@", functionsSQL, "@expression_limit@", expressionLimitSQL).Replace(installTemplate)
+	undigestedInstallSQL = strings.NewReplacer("@functions@", functionsSQL, "@expression_limit@", expressionLimitSQL,
+		"@dependents@", formatDependentsSQL("candidate.table_oids", "candidate.column_names")).Replace(installTemplate)
+	installDigest = fmt.Sprintf("%.16x", sha256.Sum256([]byte(undigestedInstallSQL)))
+	installSQL    = strings.ReplaceAll(undigestedInstallSQL, "@digest@", installDigest)
 )
 
 const (

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"regexp"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -27,7 +28,7 @@ WITH sequence_use AS MATERIALIZED (
 
 // listSequencesSQL returns one row per sequence and use. A sequence that cycles, or that belongs
 // to an extension, does not issue the application's IDs.
-const listSequencesSQL = sequenceUseSQL + `
+var listSequencesSQL = sequenceUseSQL + `
 SELECT DISTINCT format('%I.%I', n.nspname, c.relname) COLLATE "C", s.seqincrement, s.seqstart, s.seqmin, s.seqmax,
        COALESCE(root_schema.nspname, ''), COALESCE(root.relname, ''), COALESCE(a.attname, ''), COALESCE(u.expression, ''), ` + expressionLimitSQL + `,
        n.nspname, c.relname, ` + tenancy.IsStandaloneSequenceSQL + `, COALESCE(` + columnKeySQL + `, ''),
@@ -66,10 +67,7 @@ func listSequences(ctx context.Context, q pg.Querier, schema *tenancy.Schema) (s
 	_, err = pgx.ForEachRow(rows, []any{&name, &increment, &start, &minValue, &maxValue,
 		&tableName.Schema, &tableName.Name, &columnName, &expression, &expressionLimit, &sequenceName.Schema, &sequenceName.Name, &isStandalone, &suppliedColumn, &isCheapToProbe}, func() error {
 		table := schema.GetTable(tableName)
-		needsIDRange := table != nil && (table.Kind == tenancy.KindOwned || table.Kind == tenancy.KindShared)
-		if isStandalone {
-			needsIDRange = schema.Sequences.GetKind(sequenceName) == tenancy.SequenceKey
-		}
+		needsIDRange := isKeySequence(schema, sequenceName, table, isStandalone)
 		if needsIDRange || !isStandalone && table == nil {
 			supplyingNames[name] = true
 		}
@@ -80,7 +78,7 @@ func listSequences(ctx context.Context, q pg.Querier, schema *tenancy.Schema) (s
 			key := sequenceKey{name, increment < 0}
 			actual := key.newLimits(minValue, maxValue, start)
 			sequences = append(sequences, &sequence{sequenceKey: key, step: ordinal(max(increment, -increment)), declared: actual, actual: actual,
-				columnLimit: math.MaxUint64, inferredLimit: math.MaxUint64, guessedLimit: math.MaxUint64})
+				columnLimit: math.MaxUint64, inferredLimit: math.MaxUint64, guessedLimit: math.MaxUint64, carriers: map[columnReference]bool{}})
 		}
 		state := sequences[len(sequences)-1]
 		if suppliedColumn != "" {
@@ -95,18 +93,37 @@ func listSequences(ctx context.Context, q pg.Querier, schema *tenancy.Schema) (s
 		if !exists {
 			return nil
 		}
+		supplied := columnReference{table, columnName}
+		state.carriers[supplied] = true
 		typeLimit, isInteger := getTypeLimit(column)
 		if !isInteger || !plainDefaultPattern.MatchString(expression) {
 			state.inferredLimit = min(state.inferredLimit, state.getBound(expressionLimit))
 			return nil
 		}
 		state.columnLimit = min(state.columnLimit, state.getBound(typeLimit))
-		state.inferredLimit = min(state.inferredLimit, state.getBound(graph.getReferenceLimit(columnReference{table, columnName}, map[columnReference]bool{})))
-		state.guessedLimit = min(state.guessedLimit, state.getBound(guessedGraph.getReferenceLimit(columnReference{table, columnName}, map[columnReference]bool{})))
+		referencingColumns := map[columnReference]bool{}
+		state.inferredLimit = min(state.inferredLimit, state.getBound(graph.getReferenceLimit(supplied, referencingColumns)))
+		for column := range referencingColumns {
+			state.carriers[column] = state.carriers[column] || column == supplied
+		}
+		state.guessedLimit = min(state.guessedLimit, state.getBound(guessedGraph.getReferenceLimit(supplied, map[columnReference]bool{})))
 		if isCheapToProbe {
 			state.probes = append(state.probes, probe{table.GetRelation(), column.Quote()})
 		}
 		return nil
 	})
-	return sequences, supplyingNames, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return sequences, supplyingNames, readDependents(ctx, q, slices.DeleteFunc(slices.Clone(sequences), func(state *sequence) bool {
+		return schema.AllowedSequenceJumps.Matches(state.name)
+	}))
+}
+
+// isKeySequence is true if the values of a sequence that supplies table, which can be nil, must be unique across cells.
+func isKeySequence(schema *tenancy.Schema, name tenancy.TableName, table *tenancy.Table, isStandalone bool) bool {
+	if isStandalone {
+		return schema.Sequences.GetKind(name) == tenancy.SequenceKey
+	}
+	return table != nil && (table.Kind == tenancy.KindOwned || table.Kind == tenancy.KindShared)
 }

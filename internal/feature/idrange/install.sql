@@ -384,6 +384,7 @@ CREATE OR REPLACE FUNCTION cellshift.offset_sequences(relations oid[]) RETURNS v
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET quote_all_identifiers = off AS $$
 DECLARE
     candidate record;
+    dependent_limits numeric[];
 BEGIN
     FOR candidate IN
         WITH fenced_table AS (
@@ -400,7 +401,7 @@ BEGIN
                 SELECT rule ->> 'kind' FROM cellshift.installation, jsonb_array_elements(sequence_rules) WITH ORDINALITY AS entry(rule, ordinality)
                 WHERE concat(nspname, chr(1), relname) ~ (rule ->> 'expression') ORDER BY ordinality LIMIT 1) = 'key')
         )
-        SELECT seqrelid, is_limited, array_agg(column_name || ' ') AS column_prefixes,
+        SELECT seqrelid, is_limited, array_agg(column_name || ' ') AS column_prefixes, array_agg(table_oid) AS table_oids, array_agg(attname) AS column_names,
             array_agg(least(CASE atttypid WHEN 'smallint'::regtype THEN 32767 WHEN 'integer'::regtype THEN 2147483647 END,
                 CASE WHEN expression !~ '^nextval\([^()]*\)$' THEN @expression_limit@ END)::numeric) AS max_values,
             min(CASE WHEN NOT is_new_use THEN NULL WHEN NOT cellshift.is_new_column(member_oid, member_column_number) THEN column_name END) AS old_column,
@@ -411,7 +412,8 @@ BEGIN
         WHERE EXISTS (TABLE cellshift.sequence_setting) GROUP BY seqrelid, is_limited
     LOOP
         CONTINUE WHEN candidate.is_limited AND candidate.old_column IS NULL;
-        PERFORM cellshift.limit_new_sequence(candidate.seqrelid, candidate.column_prefixes, candidate.max_values, candidate.old_column, CASE WHEN NOT EXISTS (
+        dependent_limits := ARRAY(SELECT max_value FROM (@dependents@) AS dependent WHERE max_value IS NOT NULL);
+        PERFORM cellshift.limit_new_sequence(candidate.seqrelid, candidate.column_prefixes, candidate.max_values || dependent_limits, candidate.old_column, CASE WHEN NOT EXISTS (
             SELECT FROM cellshift.table_column_count JOIN cellshift.fenced_table USING (relation) WHERE candidate.seqrelid::regclass = ANY (sequences)) THEN candidate.new_column END);
     END LOOP;
     PERFORM cellshift.record_column_counts(relations, current_setting('cellshift.command_tag', true) IN ('CREATE TABLE AS', 'SELECT INTO'))

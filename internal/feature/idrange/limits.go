@@ -13,8 +13,7 @@ var numericTypePattern = regexp.MustCompile(`^numeric\((\d+),0\)$`)
 
 // expressionLimitSQL bounds a sequence whose values the default named expression formats or transforms.
 // lpad and to_char truncate a number that is wider than their field.
-const expressionLimitSQL = `least(2147483647, 10::numeric ^ least(10, substring(expression FROM 'lpad\(\(*nextval\([^,]*::text, (\d+)')::numeric,
-	length(substring(expression FROM 'to_char\(nextval\([^,]*, ''(?:FM|fm)?([09]+)'''))) - 1)::bigint`
+var expressionLimitSQL = `least(2147483647, ` + formatWidthLimitSQL("'nextval'") + `)::bigint`
 
 type columnReference struct {
 	table *tenancy.Table

@@ -88,6 +88,10 @@ type sequence struct {
 	guessedLimit ordinal
 	// columns are the columns that the sequence supplies.
 	columns []columnKey
+	// carriers has the columns that hold its values, with true for those that it supplies.
+	carriers map[columnReference]bool
+	// dependents are the objects that use the carriers.
+	dependents []dependent
 	// probes are the columns whose highest value is cheap to read.
 	probes []probe
 

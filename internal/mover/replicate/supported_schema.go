@@ -11,6 +11,7 @@ import (
 func (cellChecks *cellChecker) checkSupportedSchema(ctx context.Context) (*waitReason, error) {
 	source, target := cellChecks.catalogs.getComparedCells()
 	request := cells.NewPreflightRequest(cellChecks.Lease.Tenant, source, target, cellChecks.specification.GetOnCollision())
+	request.IsRevert = cellChecks.GetSpecification().GetIsReverse() || cellChecks.GetSpecification().GetIsRevert()
 	problems, err := preflight.CheckCatalogs(ctx, request, cellChecks.mapping)
 	if err != nil || len(problems) == 0 {
 		return nil, err
