@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/domain"
@@ -18,6 +19,15 @@ import (
 func RecordAbort(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, epoch domain.Epoch, attempt domain.Attempt, source domain.CellName) error {
 	return wrapError("void attempt", tenant, executeSQL(ctx, conn,
 		formatCall("void_attempt", tenant, formatInteger(epoch), formatInteger(attempt), pg.QuoteLiteral(source))))
+}
+
+// HasAbortRecord reports whether RecordAbort, or a router, has voided attempt on the target. Its source can then have accepted further writes.
+func HasAbortRecord(ctx context.Context, conn *pgx.Conn, tenant domain.TenantKey, attempt domain.Attempt) (isVoided bool, err error) {
+	err = conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM cellshift.lease WHERE tenant = $1 AND voided_attempt = $2)", tenant, attempt).Scan(&isVoided)
+	if pg.HasCode(err, pgerrcode.UndefinedColumn) { // Format version 2 has no voids.
+		return false, nil
+	}
+	return isVoided, wrapError("read the void of an attempt", tenant, err)
 }
 
 // AbortToken is the secret of one attempt, with which a router proves to the source that the target has voided it.

@@ -30,7 +30,7 @@ func (r *Reconciler) readIsLost(ctx context.Context, tenant authority.Tenant) (i
 		step := getCorrection(s.name, row, tenant)
 		isLost = step == correctionReportLoss || step == correctionSealOutdated
 		if err == nil && step == correctionActivate {
-			isLost, err = lacksCommittedSteps(ctx, s, tenant)
+			isLost, err = isArrivalIncomplete(ctx, s, tenant)
 		}
 		return err
 	})
@@ -67,7 +67,9 @@ func (r *Recovery) PromoteOldCopy(ctx context.Context, lost authority.Tenant, co
 		return lost, authority.NewError(authority.ErrInvalidState, "cell %s has not lost tenant %q: run `cellshift move revert` without --accept-lost-writes", lost.GetCell(), lost.Key)
 	}
 	selected, err := r.selectCopyToPromote(ctx, lost)
-	if err != nil {
+	if errors.Is(err, authority.ErrInvalidState) && lost.GetCell() != "" {
+		return lost, r.activateVoidedArrival(ctx, lost, err)
+	} else if err != nil {
 		return lost, err
 	}
 	// An authority that has never had the lost owner knows no epoch.
@@ -129,6 +131,20 @@ func (r *Recovery) PromoteOldCopy(ctx context.Context, lost authority.Tenant, co
 		return r.reconciler.reconcileTenant(ctx, s, tenant.Key)
 	})
 	return tenant, err
+}
+
+// activateVoidedArrival serves the owner's copy if that lacks only the writes which the source has accepted after a void. Otherwise it returns errNoCopy.
+func (r *Recovery) activateVoidedArrival(ctx context.Context, lost authority.Tenant, errNoCopy error) error {
+	return r.cells.useCell(ctx, lost.GetCell(), func(s session) error {
+		row, err := fence.GetStatus(ctx, s, lost.Key)
+		if err != nil || getCorrection(s.name, row, lost) != correctionActivate {
+			return cmp.Or(err, errNoCopy)
+		}
+		if lacksSteps, err := lacksCommittedSteps(ctx, s, lost); err != nil || lacksSteps {
+			return cmp.Or(err, errNoCopy)
+		}
+		return activateArrival(ctx, s, row, lost)
+	})
 }
 
 // checkGlobalReferences fails if the cell's copy of the tenant references a global row that the cell lacks.

@@ -323,13 +323,12 @@ func (r *Reconciler) applyCorrection(ctx context.Context, s session, step correc
 	case correctionUnseal:
 		return fence.Unseal(ctx, s.Conn, lease.Tenant, lease.Epoch, row.Attempt)
 	case correctionActivate:
-		if isIncomplete, err := lacksCommittedSteps(ctx, s, tenant); err != nil {
+		if isIncomplete, err := isArrivalIncomplete(ctx, s, tenant); err != nil {
 			return err
 		} else if isIncomplete {
 			return r.applyCorrection(ctx, s, correctionReportLoss, row, tenant)
 		}
-		isExporting := tenant.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE
-		return fence.ForceActivation(ctx, s.Conn, lease.Tenant, row.Epoch, domain.Attempt(tenant.GetCommittedAttempt()), isExporting)
+		return activateArrival(ctx, s, row, tenant)
 	case correctionReinstate:
 		return fence.Reinstate(ctx, s.Conn, lease.Tenant, row.Epoch, domain.Attempt(tenant.GetRolledBackAttempt()))
 	case correctionEndExport:
@@ -346,6 +345,19 @@ func (r *Reconciler) applyCorrection(ctx context.Context, s session, step correc
 // lacksCommittedSteps reports whether the owner was recovered to a time between the drain record of its arrival and the steps after the seal.
 func lacksCommittedSteps(ctx context.Context, s session, tenant authority.Tenant) (bool, error) {
 	return fence.HasPendingSteps(ctx, s.Conn, tenant.Key, domain.Attempt(tenant.GetCommittedAttempt()))
+}
+
+// isArrivalIncomplete is lacksCommittedSteps, and also true if the owner has voided its arrival. The forced removal of the source has then completed that attempt.
+func isArrivalIncomplete(ctx context.Context, s session, tenant authority.Tenant) (bool, error) {
+	if isVoided, err := fence.HasAbortRecord(ctx, s.Conn, tenant.Key, domain.Attempt(tenant.GetCommittedAttempt())); err != nil || isVoided {
+		return isVoided, err
+	}
+	return lacksCommittedSteps(ctx, s, tenant)
+}
+
+func activateArrival(ctx context.Context, s session, row fence.Status, tenant authority.Tenant) error {
+	isExporting := tenant.GetJob().GetKind() == authorityv1.JobKind_JOB_KIND_REVERSE
+	return fence.ForceActivation(ctx, s.Conn, tenant.Key, row.Epoch, domain.Attempt(tenant.GetCommittedAttempt()), isExporting)
 }
 
 func getLease(tenant authority.Tenant) fence.Lease {
