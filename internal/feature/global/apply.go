@@ -11,6 +11,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/util/backoff"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 const (
@@ -25,9 +26,16 @@ func (batch *batch) applyChanges(ctx context.Context) error {
 	if _, err := batch.replica.Exec(ctx, fmt.Sprint("SET LOCAL idle_in_transaction_session_timeout = ", idleTimeout.Milliseconds())); err != nil {
 		return err
 	}
+	if err := batch.visitChangedTables(func(table *table) error { return batch.addMissingTombstones(ctx, table) }); err != nil {
+		return err
+	}
 	deleting := slices.DeleteFunc(slices.Clone(batch.tables), func(table *table) bool { return len(table.tombstones) == 0 })
 	for _, current := range deleting {
-		if err := batch.checkMigratedDeletions(ctx, current); err != nil {
+		err := batch.checkReplacedTable(ctx, current)
+		if err == nil {
+			err = batch.checkMigratedDeletions(ctx, current)
+		}
+		if err != nil {
 			return fmt.Errorf("global table %s: %w", current.replica.Name, err)
 		}
 	}
@@ -143,10 +151,15 @@ func (batch *batch) deleteAbsentRows(ctx context.Context, table *table, keys []r
 
 // requireUnreferenced locks the rows with keys, and fails if a row that is not global references one. conflictFormat describes that, for the reference.
 func (batch *batch) requireUnreferenced(ctx context.Context, table *table, keys []rowKey, conflictFormat string) error {
-	if !table.isReferenced() {
+	if len(keys) == 0 {
 		return nil
 	}
-	return batch.requireNoReferrer(ctx, table, keys, table.replica.Definition.Referrers, conflictFormat)
+	foreignKeys, err := batch.listForeignKeys(ctx, table)
+	referrers := slices.Concat(table.replica.Definition.Referrers, sliceutil.Map(foreignKeys, foreignKey.getReference))
+	if err != nil || len(referrers) == 0 {
+		return err
+	}
+	return batch.requireNoReferrer(ctx, table, keys, referrers, conflictFormat)
 }
 
 // requireNoReferrer is requireUnreferenced for the given referrers.

@@ -27,6 +27,9 @@ type definition struct {
 	Parents     []reference `json:"parents"`
 	// DeferrableIndexes are the constraints that replica role does not check, besides Parents.
 	DeferrableIndexes []tenancy.UniqueIndex `json:"deferrable_indexes"`
+	// Name is the table's quoted name, and Function that of its triggers' function. Only the home has them, for its event triggers.
+	Name     string `json:"name,omitempty"`
+	Function string `json:"function,omitempty"`
 }
 
 type keyColumn struct {
@@ -49,11 +52,14 @@ func ListTables(schema *tenancy.Schema) []*tenancy.Table {
 	return slices.DeleteFunc(slices.Clone(schema.Tables), func(table *tenancy.Table) bool { return table.Kind != tenancy.KindGlobal })
 }
 
-func newDefinition(table *tenancy.Table) definition {
+func newDefinition(table *tenancy.Table, triggers ...trigger) definition {
 	describe := func(origin *tenancy.Reference, other *tenancy.Table) reference {
 		return reference{origin.String(), other.GetRelation(), origin.GetJoinCondition(childAlias, parentAlias), origin.GetNamingPredicate(childAlias)}
 	}
 	result := definition{Relation: table.GetRelation(), DeferrableIndexes: slices.DeleteFunc(slices.Clone(table.UniqueIndexes), func(index tenancy.UniqueIndex) bool { return !index.Deferrable })}
+	if index := slices.IndexFunc(triggers, func(candidate trigger) bool { return candidate.name == logTriggerName }); index >= 0 {
+		result.Name, result.Function = table.Name.Quote(), triggers[index].getFunctionName()
+	}
 	for _, column := range listKeyColumns(table) {
 		result.Key = append(result.Key, keyColumn{column.Name, column.GetBaseType(), column.GetOperator("=")})
 	}

@@ -25,7 +25,7 @@ const markDeletionSQL = `pg_advisory_xact_lock_shared(cellshift.get_global_delet
 
 // exemptionSource locks the exemption, so that a snapshot from before its revocation fails. If a migration has renamed what it reads, it skips no row.
 const exemptionSource = `
--- @events@
+-- @oid@ @events@
 DECLARE
     tenant_key text;
 BEGIN
@@ -76,7 +76,8 @@ func listExemptionTriggers(table *tenancy.Table) []trigger {
 	if table.Kind != tenancy.KindOwned || len(events) == 0 {
 		return nil
 	}
-	source := pg.FormatSQL(exemptionSource, pg.Operands{"events": strings.Join(events, ", "), "is_action": strings.Join(conditions, " OR "), "tenant": formatTenant(table, "OLD")})
+	source := pg.FormatSQL(exemptionSource, pg.Operands{"oid": formatOID(table.OID), "events": strings.Join(events, ", "),
+		"is_action": strings.Join(conditions, " OR "), "tenant": formatTenant(table, "OLD")})
 	return []trigger{{formatTriggerName(exemptionTriggerName, table), "BEFORE " + strings.Join(events, " OR "), "ROW WHEN (pg_catalog.pg_trigger_depth() > 0)", source}}
 }
 

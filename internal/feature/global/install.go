@@ -18,10 +18,10 @@ import (
 	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
-// installedTriggersSQL omits the function of a trigger that is disabled, also on a partition, or that the table's owner cannot clone.
+// installedTriggersSQL omits the function of a trigger that is disabled, also on a partition, that the table's owner cannot clone, or that has arguments.
 // One with its table's OID in its name counts for the root of which that table has become a partition, and is then dropped.
 const installedTriggersSQL = `
-	SELECT CASE WHEN starts_with(tgname, 'cellshift_') THEN tgrelid ELSE coalesce(pg_partition_root(tgrelid)::oid, tgrelid) END, tgrelid::regclass::text, tgname::text, tgfoid::regprocedure::text, CASE WHEN has_function_privilege(relowner, tgfoid, 'EXECUTE')
+	SELECT CASE WHEN starts_with(tgname, 'cellshift_') THEN tgrelid ELSE coalesce(pg_partition_root(tgrelid)::oid, tgrelid) END, tgrelid::regclass::text, tgname::text, tgfoid::regprocedure::text, CASE WHEN tgnargs = 0 AND has_function_privilege(relowner, tgfoid, 'EXECUTE')
 		AND NOT EXISTS (SELECT FROM pg_trigger clone WHERE clone.tgname = t.tgname AND clone.tgenabled <> t.tgenabled
 			AND clone.tgrelid = ANY (ARRAY(SELECT cellshift.list_members(t.tgrelid))))
 		THEN proname || tgenabled::text ELSE '' END
@@ -173,7 +173,7 @@ func getTableSQL(table *tenancy.Table, expected []trigger, installed []installed
 		return script
 	}
 	// Strings cannot fail.
-	encoded, _ := json.Marshal(newDefinition(table))
+	encoded, _ := json.Marshal(newDefinition(table, expected...))
 	if previous, _ := json.Marshal(stored); script != "" || !slices.Equal(previous, encoded) {
 		script += pg.FormatSQL(registerTableSQL, pg.Operands{"oid": oid, "definition": pg.QuoteLiteral(string(encoded)), "name": pg.QuoteLiteral(table.Name.String())})
 	}

@@ -41,9 +41,66 @@ const listForeignKeysSQL = `
 		array_agg(parent.attname::text)
 	FROM pg_constraint CROSS JOIN unnest(confkey, conkey, conpfeqop) AS pair(parent_number, child_number, operator_oid) JOIN pg_operator ON pg_operator.oid = operator_oid
 	JOIN pg_attribute parent ON (parent.attrelid, parent.attnum) = (confrelid, parent_number) JOIN pg_attribute child ON (child.attrelid, child.attnum) = (conrelid, child_number)
-	WHERE confrelid = $1::oid AND conparentid = 0 AND coalesce(pg_partition_root(conrelid), conrelid) NOT IN (SELECT relation FROM cellshift.global_table)
+	WHERE confrelid = $1::oid AND conparentid = 0 AND cellshift.is_non_global_table(conrelid)
 		AND to_jsonb(pg_constraint) ->> 'conenforced' IS DISTINCT FROM 'false'
 	GROUP BY conname, conrelid ORDER BY 1`
+
+func (key foreignKey) getReference() reference {
+	return reference{Description: key.Description, Relation: key.Relation, Join: key.Join}
+}
+
+// listForeignKeys returns the foreign keys to the replica's table. Its lock keeps a migration from adding one during the batch.
+func (batch *batch) listForeignKeys(ctx context.Context, table *table) (foreignKeys []foreignKey, err error) {
+	if table.hasReadForeignKeys {
+		return table.foreignKeys, nil
+	}
+	if _, err := batch.replica.Exec(ctx, "LOCK TABLE "+table.replica.Relation+" IN ROW EXCLUSIVE MODE"); err != nil {
+		return nil, err
+	}
+	rows, _ := batch.replica.Query(ctx, listForeignKeysSQL, table.replica.OID) // CollectRows reports the error.
+	if table.foreignKeys, err = pgx.CollectRows(rows, pgx.RowToStructByPos[foreignKey]); err != nil {
+		return nil, fmt.Errorf("list the foreign keys to the table: %w", err)
+	}
+	table.hasReadForeignKeys = true
+	return table.foreignKeys, nil
+}
+
+// plainDeletion is the operation of a DELETE outside a migration, from a table that is not referenced on the home.
+const plainDeletion = "DP"
+
+// addMissingTombstones makes the replica run the actions of a foreign key that the home lacked at a deletion, because it is migrated last.
+func (batch *batch) addMissingTombstones(ctx context.Context, table *table) error {
+	var keys []rowKey
+	for key, operations := range table.operations {
+		if strings.ReplaceAll(operations, "U", "") == plainDeletion && table.changed[key] {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) == 0 || batch.continuity != continuous || table.isJoining() {
+		return nil
+	}
+	foreignKeys, err := batch.listForeignKeys(ctx, table)
+	if len(foreignKeys) > 0 {
+		for _, key := range keys {
+			table.tombstones[key] = entry{Key: key, Operation: plainDeletion, IsTombstone: true}
+		}
+	}
+	return err
+}
+
+// checkReplacedTable fails if the open migration has given the home's name of table to another table of the replica.
+// The home's run moves the tombstones to that table, whose foreign keys must see them.
+func (batch *batch) checkReplacedTable(ctx context.Context, table *table) error {
+	if !table.replica.IsMigrationOpen || table.replica.Name == table.home.Name {
+		return nil
+	}
+	var isReplaced bool
+	err := batch.replica.QueryRow(ctx, `SELECT cellshift.find_table($1) IS NOT NULL`, table.home.Name).Scan(&isReplaced)
+	if isReplaced {
+		return fmt.Errorf("the open migration has replaced %s on cell %s, so its deletions wait for the home's run", table.home.Name, batch.Replica.Name)
+	}
+	return err
+}
 
 // checkReferencedValues fails if the home's version of a changed row would replace a value that a foreign key names. Replica role would not check that.
 func (batch *batch) checkReferencedValues(ctx context.Context, table *table) error {
@@ -51,10 +108,9 @@ func (batch *batch) checkReferencedValues(ctx context.Context, table *table) err
 	if len(keys) == 0 {
 		return nil
 	}
-	rows, _ := batch.replica.Query(ctx, listForeignKeysSQL, table.replica.OID) // CollectRows reports the error.
-	foreignKeys, err := pgx.CollectRows(rows, pgx.RowToStructByPos[foreignKey])
+	foreignKeys, err := batch.listForeignKeys(ctx, table)
 	if err != nil {
-		return fmt.Errorf("list the foreign keys to the table: %w", err)
+		return err
 	}
 	for _, current := range foreignKeys {
 		view := table.withColumns(func(candidate column) bool {
@@ -71,7 +127,7 @@ func (batch *batch) checkReferencedValues(ctx context.Context, table *table) err
 		}); err != nil {
 			return err
 		}
-		if err := batch.requireNoReferrer(ctx, table, replaced, []reference{{Description: current.Description, Relation: current.Relation, Join: current.Join}},
+		if err := batch.requireNoReferrer(ctx, table, replaced, []reference{current.getReference()},
 			"this cell and the home have given different values to the columns that the %s references; give this cell's rows and references the home's values"); err != nil {
 			return err
 		}

@@ -98,6 +98,9 @@ type table struct {
 	needsComparison bool
 	// isAltered is true if DDL has changed the table on either cell since its last comparison.
 	isAltered bool
+	// foreignKeys caches the result of listForeignKeys.
+	foreignKeys        []foreignKey
+	hasReadForeignKeys bool
 }
 
 // pairTables skips a table that only one cell has.

@@ -17,10 +17,12 @@ import (
 // referenceTriggerName is capitalized so that the trigger fires before those of foreign keys, whose names start with "RI_".
 const referenceTriggerName = "Cellshift_global_reference"
 
+const logTriggerName = "cellshift_global_log"
+
 // deferredTriggerSuffix ends the name of a constraint trigger that fires at the commit.
 const deferredTriggerSuffix = "_deferred"
 
-// trigger is one that a table needs.
+// trigger is one that a table needs. A source that reads columns has the table's OID, so that cellshift.invalidate_global_plans affects no other table.
 type trigger struct {
 	name, events, level, source string
 }
@@ -49,10 +51,13 @@ func (expected trigger) getMode() string {
 
 // homeSource refuses what the replicas could not repeat, and logs the keys. If a migration has renamed a key column, it logs the whole table,
 // except for the insertions and deletions of referenced rows, for which it follows the new name.
+// Only the triggers of cellshift.create_home_triggers have arguments: whether the table is referenced, and the
+// transaction in which it has replaced another. That transaction's writes need no log, because every replica compares such a table.
 const homeSource = `
+-- @oid@
 DECLARE
     root regclass := coalesce(pg_partition_root(TG_RELID), TG_RELID);
-    is_referenced CONSTANT boolean := @is_referenced@;
+    is_referenced CONSTANT boolean := @is_referenced@ OR coalesce(TG_ARGV[0] = 'true', false);
     deletion_blocker CONSTANT text := @deletion_blocker@;
     old_key text[];
     new_key text[];
@@ -63,6 +68,9 @@ BEGIN
     IF split_part(current_setting('cellshift.migration', true), '` + fence.MigrationCellSeparator + `', 2) NOT IN ('', @home@) THEN
         RAISE EXCEPTION 'the migration of another cell cannot write global table % on the home, which has a run of its own', root USING ERRCODE = 'object_not_in_prerequisite_state',
             HINT = 'While CELLSHIFT_CELL is set, let every connection of the migrator use PGHOST, PGPORT and PGDATABASE, or DATABASE_URL.';
+    END IF;
+    IF TG_NARGS > 0 AND TG_ARGV[1] = pg_current_xact_id()::text THEN
+        RETURN CASE TG_OP WHEN 'DELETE' THEN OLD ELSE NEW END;
     END IF;
     -- A restored server can be a former home: see DemoteFormerHome.
     IF cellshift.require_confirmed_server() THEN
@@ -98,7 +106,9 @@ BEGIN
         old_key := CASE WHEN TG_OP <> 'INSERT' THEN @old_key@ END;
         new_key := CASE WHEN TG_OP <> 'DELETE' THEN @new_key@ END;
         changes_referenced_key := is_referenced AND TG_OP = 'UPDATE' AND (old_key <> new_key OR @old_referenced@ <> @new_referenced@);
-        key_hashes := CASE TG_OP WHEN 'DELETE' THEN @old_hashes@ WHEN 'INSERT' THEN @new_hashes@ END;
+        IF is_referenced THEN
+            key_hashes := CASE TG_OP WHEN 'DELETE' THEN @old_hashes@ WHEN 'INSERT' THEN @new_hashes@ END;
+        END IF;
     EXCEPTION WHEN undefined_function THEN
         key_hashes := CASE TG_OP WHEN 'DELETE' THEN @old_text_hashes@ WHEN 'INSERT' THEN @new_text_hashes@ END; -- A type has no hash function.
     WHEN undefined_column THEN
@@ -132,7 +142,7 @@ BEGIN
             PERFORM cellshift.admit_global_insertion(root, key_hashes);
         END IF;
         INSERT INTO cellshift.global_change (relation, key, operation)
-        SELECT root, old_key, 'D' WHERE old_key IS NOT NULL
+        SELECT root, old_key, CASE WHEN TG_OP = 'DELETE' AND (current_setting('cellshift.migration', true) <> '') IS NOT TRUE THEN '` + plainDeletion + `' ELSE 'D' END WHERE old_key IS NOT NULL
         UNION ALL
         SELECT root, new_key, CASE WHEN cellshift.is_global_replicator() THEN 'M' ELSE 'I' END WHERE new_key IS NOT NULL;
     END IF;
@@ -166,6 +176,7 @@ BEGIN
 END`
 
 const referenceSource = `
+-- @oid@
 DECLARE
     start_cycle bigint;
     start_time timestamptz;
@@ -213,7 +224,7 @@ func listHomeTriggers(table *tenancy.Table, home domain.CellName, strict strictC
 	}
 	key := listKeyColumns(table)
 	source := pg.FormatSQL(homeSource, pg.Operands{
-		"home": pg.QuoteLiteral(home), "is_referenced": strconv.FormatBool(len(referrers) > 0), "deletion_blocker": blocker, "deletion_remedy": remedy,
+		"oid": formatOID(table.OID), "home": pg.QuoteLiteral(home), "is_referenced": strconv.FormatBool(len(referrers) > 0), "deletion_blocker": blocker, "deletion_remedy": remedy,
 		"old_key": formatValues(key, "OLD"), "new_key": formatValues(key, "NEW"),
 		"key_sql": pg.QuoteLiteral(formatValues(key, parentAlias)), "hashes_sql": pg.QuoteLiteral(formatHashes(table, parentAlias, formatRow)),
 		"old_referenced": formatValues(referenced, "OLD"), "new_referenced": formatValues(referenced, "NEW"),
@@ -225,7 +236,7 @@ func listHomeTriggers(table *tenancy.Table, home domain.CellName, strict strictC
 		"child_tables": pg.QuoteArray(listCascadedChildren(referrers)),
 	})
 	triggers := []trigger{
-		{"cellshift_global_log", "AFTER INSERT OR UPDATE OR DELETE", "ROW", source},
+		{logTriggerName, "AFTER INSERT OR UPDATE OR DELETE", "ROW", source},
 		{"cellshift_global_truncate", "BEFORE TRUNCATE", "STATEMENT", source},
 	}
 	if len(referrers) > 0 {
@@ -257,7 +268,7 @@ func listReferenceTriggers(table *tenancy.Table) []trigger {
 	if waits == "" {
 		return nil
 	}
-	return []trigger{{formatTriggerName(referenceTriggerName, table), "AFTER INSERT OR UPDATE", "ROW", pg.FormatSQL(referenceSource, pg.Operands{"waits": waits})}}
+	return []trigger{{formatTriggerName(referenceTriggerName, table), "AFTER INSERT OR UPDATE", "ROW", pg.FormatSQL(referenceSource, pg.Operands{"oid": formatOID(table.OID), "waits": waits})}}
 }
 
 // formatGeneratedKeyChecks returns a call of check_generated_reference for each column of origin in the row NEW.
@@ -273,15 +284,19 @@ func formatGeneratedKeyChecks(origin *tenancy.Reference) string {
 // formatHashes returns an array with a hash of each value by which other tables can name the row called alias.
 // formatKey is formatRow, with which values that compare as equal have one hash, or formatValues, which every type supports.
 func formatHashes(table *tenancy.Table, alias string, formatKey func([]tenancy.Column, string) string) string {
+	keys := sliceutil.Map(listReferrers(table), func(origin *tenancy.Reference) []tenancy.Column { return origin.ParentColumns })
+	if len(keys) == 0 {
+		keys = append(keys, table.Key) // A migration can add the first reference.
+	}
 	var hashes []string
-	for _, origin := range listReferrers(table) {
+	for _, columns := range keys {
 		// The seed keeps a deleted ID from reserving the same number in another column.
 		seed := 1
-		if slices.EqualFunc(origin.ParentColumns, table.Key, func(left, right tenancy.Column) bool { return left.Name == right.Name }) {
+		if slices.EqualFunc(columns, table.Key, func(left, right tenancy.Column) bool { return left.Name == right.Name }) {
 			seed = 0
 		}
 		hashes = sliceutil.AppendDistinct(hashes, fmt.Sprintf("CASE WHEN num_nulls(%s) = 0 THEN hash_record_extended(ROW(%s), %d) END",
-			formatRow(origin.ParentColumns, alias), formatKey(origin.ParentColumns, alias), seed))
+			formatRow(columns, alias), formatKey(columns, alias), seed))
 	}
 	return "array_remove(ARRAY[" + strings.Join(hashes, ", ") + "]::bigint[], NULL)"
 }

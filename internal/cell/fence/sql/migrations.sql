@@ -103,6 +103,9 @@ BEGIN
     END IF;
     PERFORM cellshift.guard_new_sequence(oid) FROM pg_class WHERE oid = ANY (relations) AND relkind = 'S';
     PERFORM cellshift.check_replaced_columns(relations), cellshift.follow_row_security(relations);
+    IF EXISTS (TABLE cellshift.global_state) THEN
+        PERFORM cellshift.reconcile_global_tables(relations);
+    END IF;
 END $$;
 
 -- A migration may write a copy, and records that in cascaded_change. The lock excludes one that has not committed.
