@@ -147,6 +147,15 @@ func (scope ExpressionContext) WithCatalogFirst() ExpressionContext {
 	return scope
 }
 
+// WithSettings returns a context in which settings replace or add to those of scope.
+func (scope ExpressionContext) WithSettings(settings map[string]string) ExpressionContext {
+	merged := map[string]string{}
+	maps.Copy(merged, scope.settings)
+	maps.Copy(merged, settings)
+	scope.settings = merged
+	return scope
+}
+
 // WithoutRole returns a context for built-in functions, which keeps the session's role and search_path.
 func (scope ExpressionContext) WithoutRole() ExpressionContext {
 	return ExpressionContext{Owner: scope.Owner, settings: scope.settings}

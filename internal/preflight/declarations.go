@@ -37,4 +37,4 @@ func FormatDeclarations(problems []*cellshiftv1.Problem) string {
 }
 
 // declarationChecks find only problems that a declaration lifts, and no cutover repeats them.
-var declarationChecks = []check{(*run).checkUniqueKeys, (*run).checkLogicalSlots, (*run).checkMigrationHistories, (*run).checkOwners, (*run).checkTypeOrigins}
+var declarationChecks = []check{(*run).checkUniqueKeys, (*run).checkLogicalSlots, (*run).checkMigrationHistories, (*run).checkOwners, (*run).checkTypeOrigins, (*run).checkGlobalWrites}

@@ -54,7 +54,7 @@ func (batch *batch) applyChanges(ctx context.Context) error {
 	if err := batch.visitChangedTables(func(table *table) error { return batch.writeChanges(ctx, table) }); err != nil || len(deleting) == 0 {
 		return err
 	}
-	return batch.runInOriginRole(ctx, deleting[0], "SET CONSTRAINTS ALL IMMEDIATE")
+	return batch.runDeferredTriggers(ctx, deleting[0])
 }
 
 func (batch *batch) visitChangedTables(visit func(*table) error) error {

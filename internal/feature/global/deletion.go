@@ -72,11 +72,6 @@ func listReachedTables(references []*tenancy.Reference, action tenancy.Referenti
 	return tables
 }
 
-// listCascadedTables returns the quoted names of the tables from which the cascades of references delete rows.
-func listCascadedTables(references []*tenancy.Reference) []string {
-	return sliceutil.Map(listReachedTables(references, tenancy.ActionCascade), func(table *tenancy.Table) string { return table.Name.Quote() })
-}
-
 // formatReachedTables returns an SQL array with the quoted names of the tables of kind among listReachedTables.
 func formatReachedTables(references []*tenancy.Reference, action tenancy.ReferentialAction, kind tenancy.Kind) string {
 	var names []string
@@ -88,7 +83,7 @@ func formatReachedTables(references []*tenancy.Reference, action tenancy.Referen
 	return pg.QuoteArray(names)
 }
 
-// listCascadedChildren returns those of listCascadedTables whose ownership rule has a parent among them.
+// listCascadedChildren returns the quoted names of the tables that the cascades of references reach, and whose ownership rule has a parent among them.
 func listCascadedChildren(references []*tenancy.Reference) (names []string) {
 	tables := listReachedTables(references, tenancy.ActionCascade)
 	for _, table := range tables {

@@ -82,6 +82,8 @@ type replicator struct {
 	originRetryAt time.Time
 	// pendingReport waits for the replica's standbys, or is nil. It is valid only for the current sessions.
 	pendingReport *pendingReport
+	// definedSettings has the names of the custom settings that deletions have assigned in the replica's session.
+	definedSettings map[string]bool
 }
 
 // Replicate keeps a replica current until ctx ends. It records each failure in the replica, and retries.
@@ -92,6 +94,8 @@ func Replicate(ctx context.Context, link Link) {
 		err := worker.runSessions(ctx)
 		if ctx.Err() != nil {
 			return
+		} else if errors.Is(err, errDefinedSetting) {
+			continue
 		}
 		if worker.failureCount == 0 {
 			slog.Warn("replication of global tables failed", "cell", link.Replica.Name, "error", err)
@@ -107,7 +111,7 @@ func Replicate(ctx context.Context, link Link) {
 
 func (worker *replicator) runSessions(ctx context.Context) (err error) {
 	worker.contexts, worker.hasOrigin, worker.originRetryAt = nil, false, time.Time{}
-	worker.pendingReport = nil
+	worker.pendingReport, worker.definedSettings = nil, map[string]bool{}
 	worker.replica, err = openSession(ctx, worker.Replica, getLockTimeoutSQL(worker.failureCount))
 	if err != nil {
 		return err
@@ -118,7 +122,9 @@ func (worker *replicator) runSessions(ctx context.Context) (err error) {
 			return err
 		}
 		err := worker.followHome(ctx)
-		worker.reportError(ctx, err)
+		if !errors.Is(err, errDefinedSetting) {
+			worker.reportError(ctx, err)
+		}
 		return err
 	})
 }

@@ -34,14 +34,15 @@ type entry struct {
 	Key           rowKey
 	Operation     string
 	IsTombstone   bool
-	// DeletionNumber, OldColumns and OldRow are empty except in a tombstone, and in one that every replica applied long ago.
+	// DeletionNumber, OldColumns, OldRow and Settings are empty except in a tombstone, and in one that every replica applied long ago.
 	DeletionNumber int64
 	OldColumns     []string
 	OldRow         string
+	Settings       loggedSettings
 }
 
 const selectEntriesSQL = `SELECT transaction_id::text, token, relation::oid, coalesce(key::text, ''), operation, is_tombstone,
-	coalesce(deletion_number, 0), old_columns, coalesce(old_row, '') FROM `
+	coalesce(deletion_number, 0), old_columns, coalesce(old_row, ''), settings FROM `
 
 // batch is one synchronization: a REPEATABLE READ transaction on the home, and a READ COMMITTED one on the replica.
 type batch struct {
@@ -63,6 +64,8 @@ type batch struct {
 	logID, followedLogID logID
 	// needsReport is true if the home's record of the replica lacks a deletion.
 	needsReport bool
+	// settings are those of the deletion that is being repeated, or nil before the first.
+	settings map[string]string
 }
 
 // errMerged ends a batch whose snapshot lacks the rows that it has just inserted on the home.
@@ -338,7 +341,7 @@ func (batch *batch) runInContext(ctx context.Context, table *table, runsTriggers
 	}
 	scope := batch.contexts[table.replica.OID]
 	if runsTriggers {
-		scope = scope.WithApplicationCode()
+		scope = scope.WithApplicationCode().WithSettings(batch.settings)
 	}
 	return runWithCode(ctx, batch.replica, scope, work)
 }

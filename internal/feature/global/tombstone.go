@@ -20,6 +20,9 @@ type rowVisitor func(view *table, rows []rowText) error
 type deletion struct {
 	table *table
 	entry
+	// settings has the values that the statement's session had. lacksSetting is true if it lacked one that another deletion of the batch has.
+	settings     map[string]string
+	lacksSetting bool
 }
 
 // hasDeletionTriggersSQL is true if the deletion of a global row, or its referential actions, can fire a trigger of the application. The bits of tgtype are delete 8 and update 16.
@@ -78,23 +81,27 @@ func (batch *batch) runReferentialActions(ctx context.Context, tables []*table, 
 	if _, err := batch.replica.Exec(ctx, "SELECT "+markDeletionSQL); err != nil {
 		return err
 	}
-	var firstDeletions, laterDeletions []deletion
+	var firstDeletions, laterDeletions []*deletion
 	for _, current := range tables {
 		for _, tombstone := range current.tombstones {
-			firstDeletions = append(firstDeletions, deletion{current, tombstone})
+			firstDeletions = append(firstDeletions, &deletion{table: current, entry: tombstone})
 		}
 		for _, tombstone := range current.laterTombstones {
 			if _, hasTombstone := current.tombstones[tombstone.Key]; hasTombstone && !current.isJoining() {
-				laterDeletions = append(laterDeletions, deletion{current, tombstone})
+				laterDeletions = append(laterDeletions, &deletion{table: current, entry: tombstone})
 			}
 		}
+	}
+	deletions := slices.Concat(firstDeletions, laterDeletions)
+	if err := batch.prepareSettings(deletions); err != nil {
+		return err
 	}
 	if repeatsStatements {
 		// A row's last version can reference the successor of a row that is still present.
 		isRefused, err := batch.runInSavepoint(ctx, func(err error) bool {
 			return pg.HasCode(err, pgerrcode.ForeignKeyViolation, pgerrcode.RestrictViolation)
 		}, func() error {
-			return batch.repeatStatements(ctx, slices.Concat(firstDeletions, laterDeletions))
+			return batch.repeatStatements(ctx, deletions)
 		})
 		if !isRefused {
 			return err
@@ -104,8 +111,14 @@ func (batch *batch) runReferentialActions(ctx context.Context, tables []*table, 
 }
 
 // repeatStatements runs deletions in the home's order. After each statement it inserts the next row with each key, which a later one's trigger can reference.
-func (batch *batch) repeatStatements(ctx context.Context, deletions []deletion) error {
-	slices.SortFunc(deletions, func(left, right deletion) int {
+// Those that lack another's setting come first, while it still reads as NULL. That keeps the order of each session's statements.
+func (batch *batch) repeatStatements(ctx context.Context, deletions []*deletion) error {
+	slices.SortFunc(deletions, func(left, right *deletion) int {
+		if left.lacksSetting && !right.lacksSetting {
+			return -1
+		} else if right.lacksSetting && !left.lacksSetting {
+			return 1
+		}
 		return cmp.Or(cmp.Compare(left.DeletionNumber, right.DeletionNumber), cmp.Compare(left.Key, right.Key))
 	})
 	type tableKey struct {
@@ -113,16 +126,16 @@ func (batch *batch) repeatStatements(ctx context.Context, deletions []deletion) 
 		key   rowKey
 	}
 	successors := map[int64]entry{}
-	for _, sameKey := range sliceutil.GroupBy(deletions, func(current deletion) tableKey { return tableKey{current.table, current.Key} }) {
+	for _, sameKey := range sliceutil.GroupBy(deletions, func(current *deletion) tableKey { return tableKey{current.table, current.Key} }) {
 		for index, next := range sameKey[1:] {
 			successors[sameKey[index].Token] = next.entry
 		}
 	}
-	for _, statement := range sliceutil.GroupBy(deletions, func(current deletion) int64 { return current.DeletionNumber }) {
+	for _, statement := range sliceutil.GroupBy(deletions, (*deletion).getStatementID) {
 		if err := batch.deleteRows(ctx, statement); err != nil {
 			return err
 		}
-		for _, group := range sliceutil.GroupBy(statement, func(current deletion) *table { return current.table }) {
+		for _, group := range sliceutil.GroupBy(statement, func(current *deletion) *table { return current.table }) {
 			if err := batch.insertSuccessors(ctx, group, successors); err != nil {
 				return err
 			}
@@ -132,7 +145,7 @@ func (batch *batch) repeatStatements(ctx context.Context, deletions []deletion) 
 }
 
 // insertSuccessors takes the deletions of one table, and the next tombstone of a key by the token of the previous one.
-func (batch *batch) insertSuccessors(ctx context.Context, deletions []deletion, successors map[int64]entry) error {
+func (batch *batch) insertSuccessors(ctx context.Context, deletions []*deletion, successors map[int64]entry) error {
 	var tombstones []entry
 	var keys []rowKey
 	for _, current := range deletions {
@@ -149,23 +162,28 @@ func (batch *batch) insertSuccessors(ctx context.Context, deletions []deletion, 
 	return current.readRows(ctx, batch.home, current.home, keys, func(rows []rowText) error { return batch.tryInsertRows(ctx, current, rows) })
 }
 
-// deleteRows uses one statement for all tables of an owner, so that the foreign keys between them are checked at its end.
-func (batch *batch) deleteRows(ctx context.Context, deletions []deletion) error {
-	for _, owned := range sliceutil.GroupBy(deletions, func(current deletion) uint32 { return current.table.replica.Owner }) {
+// deleteRows uses one statement for all tables of an owner, and equal settings, so that the foreign keys between them are checked at its end.
+func (batch *batch) deleteRows(ctx context.Context, deletions []*deletion) error {
+	for _, owned := range sliceutil.GroupBy(deletions, func(current *deletion) string {
+		return fmt.Sprintf("%d %q", current.table.replica.Owner, current.settings)
+	}) {
+		if err := batch.switchSettings(ctx, owned[0]); err != nil {
+			return err
+		}
 		var queries []string
 		var arguments []any
-		for index, group := range sliceutil.GroupBy(owned, func(current deletion) *table { return current.table }) {
+		for index, group := range sliceutil.GroupBy(owned, func(current *deletion) *table { return current.table }) {
 			input := fmt.Sprintf("(SELECT pg_catalog.unnest($%d::pg_catalog.text[])::pg_catalog.text[] AS fields OFFSET 0) cellshift_input", index+1)
 			queries = append(queries, group[0].table.formatSQL(group[0].table.replica, fmt.Sprintf("deleted_%d AS (DELETE FROM @relation@ cellshift_row USING %s WHERE @matches_key@)", index, input)))
-			arguments = append(arguments, sliceutil.Map(group, func(current deletion) rowKey { return current.Key }))
+			arguments = append(arguments, sliceutil.Map(group, func(current *deletion) rowKey { return current.Key }))
 		}
 		if err := batch.runInOriginRole(ctx, owned[0].table, "WITH "+strings.Join(queries, ", ")+" SELECT", arguments...); err != nil {
 			return err
 		}
 	}
-	for _, group := range sliceutil.GroupBy(deletions, func(current deletion) *table { return current.table }) {
+	for _, group := range sliceutil.GroupBy(deletions, func(current *deletion) *table { return current.table }) {
 		current := group[0].table
-		kept, err := queryTexts(ctx, batch.replica, current.selectByReference(current.replica, parentAlias, "true"), sliceutil.Map(group, func(deleted deletion) rowKey { return deleted.Key }))
+		kept, err := queryTexts(ctx, batch.replica, current.selectByReference(current.replica, parentAlias, "true"), sliceutil.Map(group, func(deleted *deletion) rowKey { return deleted.Key }))
 		if err != nil {
 			return err
 		}

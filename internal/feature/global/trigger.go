@@ -89,9 +89,10 @@ BEGIN
             RAISE EXCEPTION 'rows of global table % cannot be deleted, because the % could keep or need them on another cell', root, deletion_blocker USING
                 ERRCODE = 'object_not_in_prerequisite_state', HINT = @deletion_remedy@;
         END IF;
-        IF current_setting('cellshift.global_checked_table', true) IS DISTINCT FROM root::oid::text THEN
-            PERFORM cellshift.check_global_deletion_triggers(root, @cascaded_tables@), cellshift.check_unobserved_triggers(root, @deleted_local_tables@, @updated_local_tables@),
-                cellshift.check_unattributed_triggers(root, @deleted_owned_tables@, @updated_owned_tables@, @child_tables@), set_config('cellshift.global_checked_table', root::oid::text, true);
+        IF (strpos(current_setting('cellshift.global_checked_tables', true), format('(%s)', root::oid)) > 0) IS NOT TRUE THEN
+            PERFORM cellshift.check_deletion_effects(root), cellshift.check_unobserved_triggers(root, @deleted_local_tables@, @updated_local_tables@),
+                cellshift.check_unattributed_triggers(root, @deleted_owned_tables@, @updated_owned_tables@, @child_tables@),
+                set_config('cellshift.global_checked_tables', format('%s(%s)', current_setting('cellshift.global_checked_tables', true), root::oid), true);
         END IF;
         PERFORM ` + markDeletionSQL + `;
         -- The AFTER triggers of a statement follow all of its BEFORE triggers, so they log one number.
@@ -132,9 +133,10 @@ BEGIN
     ELSIF old_key = new_key THEN
         INSERT INTO cellshift.global_change (relation, key, operation) VALUES (root, new_key, 'U');
     ELSIF is_referenced AND TG_OP = 'DELETE' THEN
-        INSERT INTO cellshift.global_change (relation, key, operation, is_tombstone, deletion_number, old_columns, old_row)
+        INSERT INTO cellshift.global_change (relation, key, operation, is_tombstone, deletion_number, old_columns, old_row, settings)
         VALUES (root, old_key, CASE WHEN current_setting('cellshift.migration', true) <> '' THEN 'D` + migrationMark + `' ELSE 'D' END, true, deletion_number,
-            ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped ORDER BY attnum), cellshift.format_value(OLD));
+            ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped ORDER BY attnum), cellshift.format_value(OLD),
+            (SELECT jsonb_object_agg(name, current_setting(name, true)) FROM unnest(nullif(current_setting('cellshift.global_setting_names', true), '')::text[]) AS name));
         INSERT INTO cellshift.global_deleted_key SELECT DISTINCT root, unnest(key_hashes) ON CONFLICT (relation, key_hash)
         DO UPDATE SET transaction_id = excluded.transaction_id, deleted_at = excluded.deleted_at;
     ELSE
@@ -230,7 +232,6 @@ func listHomeTriggers(table *tenancy.Table, home domain.CellName, strict strictC
 		"old_referenced": formatValues(referenced, "OLD"), "new_referenced": formatValues(referenced, "NEW"),
 		"old_hashes": formatHashes(table, "OLD", formatRow), "new_hashes": formatHashes(table, "NEW", formatRow),
 		"old_text_hashes": formatHashes(table, "OLD", formatValues), "new_text_hashes": formatHashes(table, "NEW", formatValues),
-		"cascaded_tables":      pg.QuoteArray(listCascadedTables(referrers)),
 		"deleted_local_tables": formatReachedTables(referrers, tenancy.ActionCascade, tenancy.KindLocal), "updated_local_tables": formatReachedTables(referrers, tenancy.ActionSetNull, tenancy.KindLocal),
 		"deleted_owned_tables": formatReachedTables(referrers, tenancy.ActionCascade, tenancy.KindOwned), "updated_owned_tables": formatReachedTables(referrers, tenancy.ActionSetNull, tenancy.KindOwned),
 		"child_tables": pg.QuoteArray(listCascadedChildren(referrers)),

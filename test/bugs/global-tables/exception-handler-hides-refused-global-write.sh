@@ -10,7 +10,8 @@ start_cluster
 create_global_fixture ", membership_count int DEFAULT 0"
 run_on_cells "CREATE FUNCTION count_membership() RETURNS trigger LANGUAGE plpgsql AS
     'BEGIN UPDATE users SET membership_count = membership_count + 1 WHERE id = NEW.user_id; RETURN NULL; $handler END';
-  CREATE TRIGGER count_membership AFTER INSERT ON member FOR EACH ROW EXECUTE FUNCTION count_membership()"
+  CREATE TRIGGER count_membership AFTER INSERT ON member FOR EACH ROW EXECUTE FUNCTION count_membership();
+  COMMENT ON TRIGGER count_membership ON member IS 'cellshift:no_global_writes'" # Without this wrong declaration, preflight refuses the move.
 register_global_cells
 run_on_home "INSERT INTO users VALUES (1, 'ann@example.com')" || exit
 run_as_tenant 1 "INSERT INTO member VALUES (1, 1, 1)" || exit

@@ -52,7 +52,7 @@ BEGIN
     DELETE FROM cellshift.global_checkpoint WHERE change_count < base.change_count;
     DELETE FROM cellshift.global_change WHERE transaction_id < pg_snapshot_xmax(base.home_snapshot) AND pg_visible_in_snapshot(transaction_id, base.home_snapshot)
         AND (NOT is_tombstone OR created_at < now() - tombstone_age);
-    UPDATE cellshift.global_change SET old_columns = NULL, old_row = NULL
+    UPDATE cellshift.global_change SET old_columns = NULL, old_row = NULL, settings = NULL
     WHERE transaction_id < pg_snapshot_xmax(base.home_snapshot) AND old_row IS NOT NULL AND cellshift.is_applied_by_replicas(transaction_id);
     DELETE FROM cellshift.global_deleted_key WHERE ctid = ANY (ARRAY(
         SELECT ctid FROM cellshift.global_deleted_key WHERE deleted_at < now() - tombstone_age AND cellshift.is_applied_by_replicas(transaction_id) FOR UPDATE SKIP LOCKED));

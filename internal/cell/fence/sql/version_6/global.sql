@@ -7,3 +7,10 @@ DO $$ BEGIN
         CREATE INDEX IF NOT EXISTS global_deleted_key_deleted_at ON cellshift.global_deleted_key (deleted_at);
     END IF;
 END $$;
+
+-- Tombstones: the custom settings that the deletion's triggers read, with null for one that its session lacked.
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'cellshift.global_change'::regclass AND attname = 'settings') THEN
+        ALTER TABLE cellshift.global_change ADD settings jsonb;
+    END IF;
+END $$;

@@ -158,24 +158,3 @@ EXCEPTION WHEN undefined_function THEN
 WHEN undefined_column THEN
     row_key := NULL;
 END $$;
-
--- Home: refuses a deletion from root that a BEFORE DELETE trigger could refuse on another cell, for rows that the home cannot see.
--- cascaded_tables has the quoted names of the tables that its cascades reach.
-CREATE OR REPLACE FUNCTION cellshift.check_global_deletion_triggers(root regclass, cascaded_tables text[]) RETURNS void
-LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan AS $$
-DECLARE
-    candidate record;
-BEGIN
-    FOR candidate IN
-        SELECT tgname, tgrelid::regclass AS relation, regexp_replace(prosrc COLLATE "default", E'--[^\n]*', '', 'g') AS source
-        FROM unnest(cascaded_tables) AS table_name, cellshift.list_members(to_regclass(table_name)) AS member,
-            LATERAL (SELECT * FROM pg_trigger WHERE tgrelid = member AND tgtype & 10 = 10 AND tgenabled IN ('O', 'A') OFFSET 0) AS triggers,
-            LATERAL (SELECT prosrc FROM pg_proc WHERE oid = tgfoid AND pronamespace <> 'cellshift'::regnamespace
-                AND strpos(prosrc || pg_get_triggerdef(triggers.oid), 'cellshift.deletes_global_rows') = 0 OFFSET 0) AS functions
-    LOOP
-        CONTINUE WHEN candidate.source !~* E'\\mraise\\M(?!\\s+(debug|log|info|notice|warning)\\M)|\\massert\\M';
-        RAISE EXCEPTION 'rows of global table % cannot be deleted, because trigger % on % could keep them on another cell', root, candidate.tgname, candidate.relation USING
-            ERRCODE = 'object_not_in_prerequisite_state', HINT = 'Mark the row as inactive instead. Or let the trigger admit such deletions on every cell, with '
-                '`cellshift migrate`: it must not refuse or skip a row while current_setting(''cellshift.deletes_global_rows'', true) is ''on''.';
-    END LOOP;
-END $$;

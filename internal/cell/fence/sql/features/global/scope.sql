@@ -68,12 +68,17 @@ BEGIN
     END IF;
 END $$;
 
--- The names of the relations that the statements in source write.
-CREATE OR REPLACE FUNCTION cellshift.parse_written_names(source text) RETURNS SETOF name
+-- The relations that the statements in source write. events has the bits of tgtype: insert 4, delete 8 and update 16.
+CREATE OR REPLACE FUNCTION cellshift.parse_writes(source text) RETURNS TABLE (schema_name name, relation_name name, events integer)
 LANGUAGE sql STABLE ROWS 10 AS $$
-    SELECT coalesce(parts[1], lower(parts[2]))::name FROM regexp_matches(source COLLATE "default",
-        E'\\m(?:update|delete\\s+from|(?:insert|merge)\\s+into)\\M[\\s(]*(?:only\\s+)?(?:(?:"[^"]+"|\\w+)[.])?(?:"([^"]+)"|(\\w+)\\M)', 'gi') AS parts
+    SELECT coalesce(parts[2], lower(parts[3]))::name, coalesce(parts[4], lower(parts[5]))::name,
+        CASE lower(left(parts[1], 1)) WHEN 'u' THEN 16 WHEN 'd' THEN 8 WHEN 'm' THEN 28 ELSE CASE WHEN source COLLATE "default" ~* E'\\mdo\\s+update\\M' THEN 20 ELSE 4 END END
+    FROM regexp_matches(source COLLATE "default",
+        E'\\m(update|delete\\s+from|(?:insert|merge)\\s+into)\\M[\\s(]*(?:only\\s+)?(?:(?:"([^"]+)"|(\\w+))[.])?(?:"([^"]+)"|(\\w+)\\M)', 'gi') AS parts
 $$;
+
+CREATE OR REPLACE FUNCTION cellshift.parse_written_names(source text) RETURNS SETOF name
+LANGUAGE sql STABLE ROWS 10 AS $$ SELECT relation_name FROM cellshift.parse_writes(source) $$;
 
 -- The source of a function and of those that it calls, also as triggers that inherit its scope, without line comments.
 CREATE OR REPLACE FUNCTION cellshift.list_called_sources(function_oid oid) RETURNS SETOF text
@@ -114,12 +119,10 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.list_deletion_triggers(deleted_tables text[], updated_tables text[]) RETURNS SETOF oid
 LANGUAGE plpgsql STABLE SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    RETURN QUERY SELECT triggers.oid
+    RETURN QUERY SELECT trigger_oid
     FROM (SELECT to_regclass(unnest(deleted_tables)), 8 UNION ALL SELECT to_regclass(unnest(updated_tables)), 16) AS reached(table_oid, event),
-        cellshift.list_members(table_oid) AS member,
-        LATERAL (SELECT * FROM pg_trigger WHERE tgrelid = member AND tgtype & event <> 0 AND tgenabled IN ('O', 'A') AND NOT tgisinternal AND tgparentid = 0 OFFSET 0) AS triggers,
-        LATERAL (SELECT FROM pg_proc WHERE oid = tgfoid AND pronamespace <> 'cellshift'::regnamespace
-            AND strpos(prosrc || pg_get_triggerdef(triggers.oid), 'cellshift.deletes_global_rows') = 0 OFFSET 0) AS functions;
+        cellshift.list_application_triggers(table_oid, event, NULL) AS trigger_oid
+    WHERE NOT cellshift.admits_global_deletions(trigger_oid);
 END $$;
 
 -- Home: judges by their source the triggers of a deletion from root that check_global_scope does not observe. Those are the triggers of the local tables that
