@@ -164,7 +164,7 @@ func convertConflict(err error) error {
 	return err
 }
 
-// waitForReplicas returns a warning for each of the named cells whose global tables are not current soon.
+// waitForReplicas returns a warning for each of the named cells whose global tables are not current soon, or lack a migration's writes.
 func (i *Installer) waitForReplicas(ctx context.Context, names []string, prefersHome bool) (problems []*cellshiftv1.Problem) {
 	if i.getGlobalHome() == "" {
 		return nil
@@ -181,7 +181,10 @@ func (i *Installer) waitForReplicas(ctx context.Context, names []string, prefers
 				if err != nil {
 					return err
 				}
-				return global.WaitUntilCurrent(ctx, s, len(global.ListTables(schema)), replicaWaitTimeout)
+				if err := global.WaitUntilCurrent(ctx, s, len(global.ListTables(schema)), replicaWaitTimeout); err != nil {
+					return err
+				}
+				return global.CheckDiscardedWrites(ctx, s)
 			})
 		})
 	}
@@ -229,7 +232,7 @@ func (m *monitor) watchGlobalTables(ctx context.Context, s session) error {
 	if current.Error != "" || current.Lag > maxSilentLag {
 		return fmt.Errorf("the global tables are behind their home: %s", cmp.Or(current.Error, "a mover is comparing them, or no mover runs"))
 	}
-	if err := global.CheckStoredConflicts(ctx, s); err != nil || !current.IsHome {
+	if err := errors.Join(global.CheckStoredConflicts(ctx, s), global.CheckDiscardedWrites(ctx, s)); err != nil || !current.IsHome {
 		return err
 	}
 	return m.fleet.Installer.checkReplicasRegistered(ctx, s)

@@ -78,15 +78,19 @@ func (worker *replicator) synchronize(ctx context.Context) error {
 	for errors.Is(err, errMerged) {
 		current := &batch{replicator: worker}
 		var home string
+		var hasEndedWrites bool
 		err = worker.replica.QueryRow(ctx, `SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint,
 			coalesce((SELECT home_cell FROM cellshift.global_state WHERE NOT is_home), ''), (SELECT replicated_tables FROM cellshift.global_state),
-			(SELECT former_home_tables FROM cellshift.global_state), coalesce((SELECT log_id::text FROM cellshift.global_state), '')`).
-			Scan(&startTime, &home, &current.replicatedNames, &current.formerHomeNames, &current.followedLogID)
+			(SELECT former_home_tables FROM cellshift.global_state), coalesce((SELECT log_id::text FROM cellshift.global_state), ''), `+hasEndedWritesSQL).
+			Scan(&startTime, &home, &current.replicatedNames, &current.formerHomeNames, &current.followedLogID, &hasEndedWrites)
 		if err == nil && home != string(worker.Home.Name) {
 			err = fmt.Errorf("the controllers have not made cell %s a replica of cell %s yet", worker.Replica.Name, worker.Home.Name)
 		}
 		if err == nil {
 			err = current.run(ctx)
+		}
+		if err == nil && hasEndedWrites {
+			err = current.checkMigratedWrites(ctx)
 		}
 	}
 	if err != nil {

@@ -252,6 +252,7 @@ func listReplicaTriggers(home domain.CellName) []trigger {
 	return []trigger{
 		{"cellshift_global_row", "BEFORE INSERT OR UPDATE OR DELETE", "ROW", source},
 		{"cellshift_global_statement", "BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE", "STATEMENT", source},
+		recordWriteTrigger,
 	}
 }
 

@@ -14,3 +14,18 @@ DO $$ BEGIN
         ALTER TABLE cellshift.global_change ADD settings jsonb;
     END IF;
 END $$;
+
+-- Replica: the rows that a migration has written, as the text of records. When it has ended, those remain that the home's rows lack, with is_discarded.
+CREATE TABLE IF NOT EXISTS cellshift.global_migrated_write (
+    -- Orders the writes of one row. A sequence would change the session's lastval.
+    wal_position pg_lsn NOT NULL DEFAULT pg_current_wal_insert_lsn(),
+    relation regclass NOT NULL,
+    column_names text[] NOT NULL,
+    -- The numbers of those columns in relation, which outlast a rename.
+    column_numbers smallint[] NOT NULL,
+    old_row text,
+    new_row text,
+    is_discarded boolean NOT NULL DEFAULT false
+);
+CREATE INDEX IF NOT EXISTS global_migrated_write_pending ON cellshift.global_migrated_write (relation) WHERE NOT is_discarded;
+ALTER TABLE cellshift.global_migrated_write REPLICA IDENTITY FULL;

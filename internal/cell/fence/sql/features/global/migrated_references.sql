@@ -75,3 +75,12 @@ BEGIN
             HINT = 'Run `cellshift migrate --end`, insert the row on the home, and then run a migration that finds that row. Or give the row an explicit key.';
     END IF;
 END $$;
+
+-- Replica: records a migration's write of a row of root, which is stored in table_oid. The rows are the text of records.
+CREATE OR REPLACE FUNCTION cellshift.record_migrated_write(root oid, table_oid oid, old_text text, new_text text) RETURNS void
+LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    INSERT INTO cellshift.global_migrated_write (relation, column_names, column_numbers, old_row, new_row)
+    SELECT root, array_agg(attname::text), array_agg(CASE table_oid WHEN root THEN attnum ELSE (SELECT attnum FROM pg_attribute WHERE attrelid = root AND attname = own.attname) END), old_text, new_text
+    FROM (SELECT attname, attnum FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS own;
+END $$;
