@@ -79,14 +79,29 @@ func (batch *batch) tryWriteRows(ctx context.Context, rows []rowText, write func
 }
 
 // assignColumns waits for a tenant's foreign key lock only if it changes a unique value.
+// The replica's BEFORE trigger makes an UPDATE that assigns a unique column lock its rows FOR UPDATE, even if the value stays.
 func (batch *batch) assignColumns(ctx context.Context, table *table, columns []column, rows []rowText) error {
-	assignments := joinItems(slices.DeleteFunc(slices.Clone(columns), func(current column) bool { return current.IsIdentity }), ", ", func(current column) string {
-		return pg.QuoteIdentifier(current.Name) + " = " + table.getValue(table.replica, current.Name)
-	})
-	if assignments == "" {
-		return nil
+	columns = slices.DeleteFunc(slices.Clone(columns), func(current column) bool { return current.IsIdentity })
+	unique := slices.DeleteFunc(slices.Clone(columns), func(current column) bool { return !current.IsUnique })
+	keepsUniqueValues := "true"
+	if len(unique) > 0 {
+		keepsUniqueValues = formatArray(sliceutil.Map(unique, func(current column) string { return qualifyColumn(current.Name) })) + " OPERATOR(pg_catalog.=) " +
+			formatArray(sliceutil.Map(unique, func(current column) string { return table.getValue(table.replica, current.Name) }))
 	}
-	_, err := batch.writeRows(ctx, table, table.formatSQL(table.replica, `UPDATE @relation@ cellshift_row SET `)+assignments+table.formatSQL(table.replica, ` FROM @input@ WHERE @matches_row@ RETURNING ''`), rows)
+	update := func(assigned []column, condition string) (rowCount int, err error) {
+		if len(assigned) == 0 {
+			return 0, nil
+		}
+		assignments := joinItems(assigned, ", ", func(current column) string {
+			return pg.QuoteIdentifier(current.Name) + " = " + table.getValue(table.replica, current.Name)
+		})
+		return batch.writeRows(ctx, table, table.formatSQL(table.replica, `UPDATE @relation@ cellshift_row SET `)+assignments+
+			table.formatSQL(table.replica, ` FROM @input@ WHERE @matches_row@ AND `)+condition+` RETURNING ''`, rows)
+	}
+	rowCount, err := update(slices.DeleteFunc(slices.Clone(columns), func(current column) bool { return current.IsUnique }), keepsUniqueValues)
+	if err == nil && rowCount < len(rows) {
+		_, err = update(columns, "NOT ("+keepsUniqueValues+")")
+	}
 	return err
 }
 
