@@ -855,9 +855,9 @@ A deletion reaches a tenant's rows only through foreign key actions, and through
 | `FOR EACH ROW`, on a tenants' table that an action reaches | It may write the rows of its own tenant, as a counter does. A write to another tenant's copy, or a change of a row's tenant, fails with `40001` on the home and stops a replica, until that copy is purged or its move aborted. |
 | On a `local` table that an action reaches, or deferrable on the global table | The home refuses the deletion if the trigger's source, or that of a function which it calls, writes a tenants' table or has an `EXECUTE`. |
 | On a tenants' table that an action reaches: `FOR EACH STATEMENT`, with a transition table, or `BEFORE` or deferrable if the cascade also deletes from the table's `parent` | The same, because it does not run for one known tenant. Replace it with a plain `AFTER ... FOR EACH ROW` trigger. |
-| `BEFORE DELETE`, on any table that a cascade reaches | The home refuses the deletion if the trigger's source can raise an error. |
+| Any that an action fires, also through another trigger's write | The home refuses the deletion if its source, or that of a function which it calls, can raise an error, writes a global table, or reads a setting that is missing or has a computed name. |
 
-The last three refusals end if the trigger reads `current_setting('cellshift.deletes_global_rows', true)`. While that is `on`, it must omit the write or admit the row.
+The last three refusals end if the trigger reads `current_setting('cellshift.deletes_global_rows', true)`. While that is `on`, it must omit the write or admit the row. The comment `cellshift:admits_global_deletions` ends them too.
 
 On a replica, these triggers see the deleted row's last version, and the other global rows as of that batch's end. A global table's trigger that uses a tenants' table only there, because of that cell's `local` rows, stops the replica until you change it.
 The triggers of insertions and updates, and those of a global table that only global tables reference, fire only on the home.

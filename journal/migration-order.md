@@ -26,12 +26,12 @@ Each run sees only its cell's tenants, and the home's result replaces the others
 - A replica's run can delete a row that the home's run keeps, because the application has changed it in between. So a replica refuses a deletion whose action would change a tenant's row.
 - Runs generate different values. Replacing one that a foreign key references is a conflict. A replica refuses a reference to a key that the session has taken from a sequence.
 - A replica's run can derive global rows from its tenants. Comparing the results cannot tell that from `SET salt = gen_random_uuid()`, whose replacement is intended.
-  So the replica refuses a statement that has scanned a tenants' table before its first written row. The same check for a whole transaction would refuse the merge of duplicates above. A loop of statements is therefore not detected.
+  So the replica refuses a statement that has scanned a tenants' table before its first written row. The same check for a whole transaction would refuse the merge of duplicates above. A loop of statements is therefore [reported afterwards](bugs/migration-backfill-of-global-table.md).
 
 ## Cost
 
 - A replica whose new schema cannot store an application's write, such as text for a converted column, stops until the home's run.
 - A migration that inserts a global row with a random key, and references it, used to find the home's row if replication was faster than the migrator's start. It now ends in a conflict, and needs two commands.
 - A migration that deletes referenced global rows only on the home stops the replicas that reference them.
-- The first foreign key to a global table exists on the replicas before the home logs tombstones for it. A deletion in between can be a conflict.
+- The first foreign key to a global table exists on the replicas before the home logs tombstones for it. A replica [runs its action](bugs/global-triggers-lag-behind-ddl.md) for a deletion in between.
 - With global tables, the command ends after two cycles of each replica, or after 15 s if one has a conflict or no mover runs.

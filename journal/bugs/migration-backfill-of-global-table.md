@@ -7,8 +7,14 @@
 **Cause.** The home's rows replace what a run has written on a replica.
 
 **Fix.** A replica refuses a migration's statement that scans a tenants' table before it writes its first global row. The home is last, so nothing is lost. `cellshift.discard_replica_writes` lifts the refusal.
-**Open:** a backfill that reads and writes in separate statements, or through a temporary table, is [not detected](../migration-order.md#what-no-order-solves).
 
-**Test.** `TestMigrationCannotDeriveGlobalRowsFromAReplicasTenants`. `test/bugs/global-tables/row-by-row-backfill-of-global-table-is-discarded.sh` is expected to fail.
+A backfill that reads and writes in separate statements, or through a temporary table, cannot be told from any other write. So a replica records each row that a migration writes.
+When the migration has ended and the tables are compared, it keeps the records whose values the home's rows lack, and the command exits with 1. A timestamp, a UUID or a column with a function as its default may differ, if the home's value has changed too.
+Rejected: stopping the replica, since a random token would then keep all its tenants from referencing new users. Saving rows when they are replaced, since the application's update of another column replaces them too.
+
+**Open:** the command waits 15 s for the comparison, and only `cell list` shows a later result. Writes to a table that the same migration has replaced are not recorded.
+
+**Test.** `TestMigrationCannotDeriveGlobalRowsFromAReplicasTenants`. `TestReplicaKeepsTheMigratedWritesThatTheHomeLacks` and `test/bugs/global-tables/row-by-row-backfill-of-global-table-is-discarded.sh`.
 
 **Cost.** Such a statement of a migration reads the session's scan counts and locks twice. The application's statements never reach that code.
+A migration's update of 20,000 rows on a replica took 1.3 s instead of 0.8 s, and stores each row twice until its end. The check scans the table once more. A value that the application changes during the migration is reported too.
