@@ -51,9 +51,11 @@ type writeCheck struct {
 	seed maphash.Seed
 	// numbers has the fields of the table's records, and keyNumbers those of its key.
 	numbers, keyNumbers []columnNumber
-	// isVolatile has an entry for each replicated column.
-	isVolatile map[columnNumber]bool
-	rows       map[valueHash]*writtenRow
+	// columns has the replicated columns.
+	columns map[columnNumber]column
+	rows    map[valueHash]*writtenRow
+	// followsTenantAccess is false if no write is known to follow a use of a tenants' table. Different values are then taken for generated ones.
+	followsTenantAccess bool
 }
 
 // checkMigratedWrites must follow a batch whose snapshot of the home was taken after the end of the migration.
@@ -85,9 +87,11 @@ func markDiscardedWrites(ctx context.Context, tx pgx.Tx, table *table) error {
 	var record pgtype.TID
 	var numbers []columnNumber
 	var oldRow, newRow string
-	rows, _ := tx.Query(ctx, `SELECT ctid, column_numbers, coalesce(old_row, ''), coalesce(new_row, '') FROM cellshift.global_migrated_write
+	var followsTenantAccess bool
+	rows, _ := tx.Query(ctx, `SELECT ctid, column_numbers, coalesce(old_row, ''), coalesce(new_row, ''), follows_tenant_access FROM cellshift.global_migrated_write
 		WHERE relation = $1::oid AND NOT is_discarded ORDER BY wal_position`, table.replica.OID) // ForEachRow reports the error.
-	if _, err := pgx.ForEachRow(rows, []any{&record, &numbers, &oldRow, &newRow}, func() error {
+	if _, err := pgx.ForEachRow(rows, []any{&record, &numbers, &oldRow, &newRow, &followsTenantAccess}, func() error {
+		check.followsTenantAccess = check.followsTenantAccess || followsTenantAccess
 		check.addWrite(record, check.hashFields(numbers, oldRow), check.hashFields(numbers, newRow))
 		return nil
 	}); err != nil {
@@ -107,14 +111,14 @@ func markDiscardedWrites(ctx context.Context, tx pgx.Tx, table *table) error {
 }
 
 func newWriteCheck(ctx context.Context, tx pgx.Tx, table *table) (*writeCheck, error) {
-	check := &writeCheck{seed: maphash.MakeSeed(), isVolatile: map[columnNumber]bool{}, rows: map[valueHash]*writtenRow{}}
+	check := &writeCheck{seed: maphash.MakeSeed(), columns: map[columnNumber]column{}, rows: map[valueHash]*writtenRow{}}
 	var number columnNumber
 	var name string
 	rows, _ := tx.Query(ctx, `SELECT attnum, attname::text FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY 1`, table.replica.OID) // ForEachRow reports the error.
 	_, err := pgx.ForEachRow(rows, []any{&number, &name}, func() error {
 		check.numbers = append(check.numbers, number)
 		if index := table.findColumn(name); index >= 0 {
-			check.isVolatile[number] = table.columns[index].IsVolatile
+			check.columns[number] = table.columns[index]
 		}
 		if table.isKeyColumn(column{Name: name}) {
 			check.keyNumbers = append(check.keyNumbers, number)
@@ -163,25 +167,28 @@ func (check *writeCheck) addWrite(record pgtype.TID, oldFields, newFields map[co
 	for number, value := range newFields {
 		if index := slices.IndexFunc(row.values, func(written writtenValue) bool { return written.number == number }); index >= 0 {
 			row.values[index].new = value
-		} else if _, isReplicated := check.isVolatile[number]; isReplicated && (row.isInserted || value != oldFields[number]) {
+		} else if _, isReplicated := check.columns[number]; isReplicated && (row.isInserted || value != oldFields[number]) {
 			row.values = append(row.values, writtenValue{number, oldFields[number], value})
 		}
 	}
 }
 
-// listStableNumbers returns the columns that are not volatile, and that every inserted row has.
+// listStableNumbers returns the columns that are not volatile, and that every inserted row has. Without followsTenantAccess, the unique ones suffice.
 func (check *writeCheck) listStableNumbers() []columnNumber {
-	numbers := slices.DeleteFunc(slices.Clone(check.numbers), func(number columnNumber) bool { return check.isVolatile[number] })
+	numbers := slices.DeleteFunc(slices.Clone(check.numbers), func(number columnNumber) bool { return check.columns[number].IsVolatile })
 	for _, row := range check.rows {
 		numbers = slices.DeleteFunc(numbers, func(number columnNumber) bool {
 			return row.isInserted && !slices.ContainsFunc(row.values, func(written writtenValue) bool { return written.number == number })
 		})
 	}
+	if unique := slices.DeleteFunc(slices.Clone(numbers), func(number columnNumber) bool { return !check.columns[number].IsUnique }); len(unique) > 0 && !check.followsTenantAccess {
+		return unique
+	}
 	return numbers
 }
 
 // listDiscardedRecords reads the whole table. An insertion is kept if any row has its stable columns. An update is
-// kept if its row has been deleted or has the written values. In a volatile column, any value but the old one counts.
+// kept if its row has been deleted or has the written values. In a volatile column, or without followsTenantAccess, any value but the old one counts.
 func (check *writeCheck) listDiscardedRecords(ctx context.Context, tx pgx.Tx, table *table) (discarded []pgtype.TID, err error) {
 	stableNumbers, insertions := check.listStableNumbers(), map[valueHash][]pgtype.TID{}
 	for _, row := range check.rows {
@@ -202,7 +209,7 @@ func (check *writeCheck) listDiscardedRecords(ctx context.Context, tx pgx.Tx, ta
 		row := check.rows[check.hashColumns(check.keyNumbers, fields)]
 		if row != nil && !row.isInserted && slices.ContainsFunc(row.values, func(written writtenValue) bool {
 			value := fields[written.number]
-			return written.old != written.new && value != written.new && (value == written.old || !check.isVolatile[written.number])
+			return written.old != written.new && value != written.new && (value == written.old || check.followsTenantAccess && !check.columns[written.number].IsVolatile)
 		}) {
 			discarded = append(discarded, row.records...)
 		}

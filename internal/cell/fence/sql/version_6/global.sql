@@ -25,6 +25,8 @@ CREATE TABLE IF NOT EXISTS cellshift.global_migrated_write (
     column_numbers smallint[] NOT NULL,
     old_row text,
     new_row text,
+    -- The session has used a tenants' table before. A read in an earlier transaction can be missed.
+    follows_tenant_access boolean NOT NULL,
     is_discarded boolean NOT NULL DEFAULT false
 );
 CREATE INDEX IF NOT EXISTS global_migrated_write_pending ON cellshift.global_migrated_write (relation) WHERE NOT is_discarded;

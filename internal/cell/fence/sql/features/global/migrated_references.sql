@@ -80,7 +80,8 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.record_migrated_write(root oid, table_oid oid, old_text text, new_text text) RETURNS void
 LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    INSERT INTO cellshift.global_migrated_write (relation, column_names, column_numbers, old_row, new_row)
-    SELECT root, array_agg(attname::text), array_agg(CASE table_oid WHEN root THEN attnum ELSE (SELECT attnum FROM pg_attribute WHERE attrelid = root AND attname = own.attname) END), old_text, new_text
+    INSERT INTO cellshift.global_migrated_write (relation, column_names, column_numbers, old_row, new_row, follows_tenant_access)
+    SELECT root, array_agg(attname::text), array_agg(CASE table_oid WHEN root THEN attnum ELSE (SELECT attnum FROM pg_attribute WHERE attrelid = root AND attname = own.attname) END),
+        old_text, new_text, coalesce(current_setting('cellshift.follows_tenant_access', true) = 'on', false)
     FROM (SELECT attname, attnum FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS own;
 END $$;

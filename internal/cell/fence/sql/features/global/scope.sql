@@ -38,7 +38,8 @@ BEGIN
     IF current_setting('cellshift.discard_replica_writes', true) = 'on' THEN
         RETURN;
     ELSIF trigger_level = 'STATEMENT' THEN
-        PERFORM set_config('cellshift.migrated_statement', cellshift.format_global_scope(root), true);
+        opened_scope := set_config('cellshift.migrated_statement', cellshift.format_global_scope(root), true);
+        PERFORM set_config('cellshift.follows_tenant_access', 'on', false) WHERE split_part(opened_scope, ' ', 3) <> '0'; -- For record_migrated_write.
     ELSIF split_part(opened_scope, ' ', 2) = root::oid::text THEN
         IF opened_scope <> cellshift.format_global_scope(root) THEN
             RAISE EXCEPTION 'this migration derives a write of global table % from tenants'' rows, which the home lacks, so the write would be lost', root USING
