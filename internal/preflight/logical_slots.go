@@ -17,7 +17,7 @@ func (r *run) checkLogicalSlots(ctx context.Context) (problems []*problem, err e
 	addProblems := func(conn *pgx.Conn, name domain.CellName) error {
 		slots, err := consumers.ListUndeclaredSlots(ctx, conn, name, r.SourceSchema)
 		for _, slot := range slots {
-			problems = append(problems, newUndeclared("logical-slot", slot.Describe(), consumers.Remedy, slot.GetDeclaration()))
+			problems = append(problems, newUndeclared("logical-slot", slot.Describe(), slot.DescribeRemedy(), slot.GetDeclaration()))
 		}
 		return err
 	}
