@@ -26,6 +26,8 @@ type attacher struct {
 	warmUp *warmUp
 	// hasForeignSetting means that a transaction has failed in checkSettingReads, so the next needs a new server process.
 	hasForeignSetting bool
+	// needsLoginState is true during the attachment for a login whose triggers create state that only a new server process has.
+	needsLoginState bool
 	// isDescribingTenantCall is true during the attachment for a Parse or Describe of a statement whose Bind can name a tenant.
 	// Any cell can answer that, so hasSubstituteCell means that one stands in for the session's unavailable cell, and must run nothing without a tenant.
 	isDescribingTenantCall, hasSubstituteCell bool

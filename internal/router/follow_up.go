@@ -43,6 +43,10 @@ func (tr *translator) listFollowUps(info *sqlscan.Statement, sql string) (follow
 	if tr.needsSequencePositionCheck(info) {
 		followUps = append(followUps, followUp{tr.transaction.formatTenantSQL(checkOwnerSQL), originRouter, true})
 	}
+	if isPossible, _ := tr.guard.findHiddenRoleReset(info, sql); isPossible {
+		// A statement that commits by itself has the restricted role for the session, so the check also works after its commit.
+		followUps = append(followUps, followUp{checkRestrictionSQL, originRestrictionCheck, false})
+	}
 	tr.requestAttempt.hasDataStatement = tr.requestAttempt.hasDataStatement || info.Kind.AccessesData()
 	switch t := &tr.transaction; {
 	case info.Kind == sqlscan.KindSetup && info.Flags.Has(sqlscan.FlagDefault) && t.hasSnapshot() && t.tenant != nil:

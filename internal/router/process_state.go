@@ -22,7 +22,7 @@ func (a *attacher) reopenIfChanged(backend *pool.Backend) (*pool.Backend, error)
 	case err != nil:
 		backend.Discard()
 		return nil, err
-	case hasForeignSetting || a.wait.needsNewBackend ||
+	case hasForeignSetting || a.wait.needsNewBackend || a.needsLoginState && !backend.HasLoginState() ||
 		backend.NeedsHandOver() && a.state.isApplicationIn(&a.router.unknownSettingReaders) && backend.MayHaveForeignSetting(a.settings.current):
 		return backend.Reopen(statementNames)
 	default:

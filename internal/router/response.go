@@ -33,6 +33,7 @@ const (
 	originCommitGuard
 	originReplayProbe
 	originTenantCheck
+	originRestrictionCheck
 	originCopyDescription
 	originTypeCatalog
 	originSettingProbe
@@ -322,6 +323,10 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 		failure, message = current.replacement, wire.AppendError(nil, current.replacement)
 	case current.getOrigin() == originTenantCheck && failure.Code == pgerrcode.InvalidTextRepresentation && failure.Where == "":
 		failure = newComputedTenantError()
+		message = wire.AppendError(nil, failure)
+	case current.getOrigin() == originRestrictionCheck && failure.Code == pgerrcode.InvalidTextRepresentation && failure.Where == "":
+		failure = newRoleResetError()
+		failure.Detail = "The statement has run, and its results are invalid. Outside a transaction block, a procedure or a query string can have committed."
 		message = wire.AppendError(nil, failure)
 	case r.requestAttempt.isReplayable() && r.standby != nil && failure.Code != pgerrcode.QueryCanceled:
 		r.requestAttempt.retry = retry{reason: retryOnPrimary}

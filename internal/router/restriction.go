@@ -7,14 +7,25 @@ import (
 	"strconv"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/schema/cellcode"
 	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
+const (
+	// isUnrestrictedSQL is true if the session has the login's own role, and has not called cellshift.check_owner.
+	isUnrestrictedSQL = "pg_catalog.current_setting('role') OPERATOR(pg_catalog.=) 'none'" +
+		" AND pg_catalog.concat(pg_catalog.current_setting('cellshift.checked_tenant', true)) OPERATOR(pg_catalog.=) ''"
+	// checkRestrictionSQL fails if code has undone the restriction. Plain SQL has no RAISE, so a cast does.
+	checkRestrictionSQL = "SELECT (CASE WHEN " + isUnrestrictedSQL + " THEN 'Cellshift: a statement has reset the restricted role' ELSE '0' END)::pg_catalog.int4"
+)
+
 // tableUsePattern matches each statement or code block that can read or write a table without calling a function.
 var tableUsePattern = regexp.MustCompile(`(?i)\b(from|table|insert|update|merge|truncate|copy|execute)\b`)
+
+var roleSettingPattern = regexp.MustCompile(`(?i)\b(role|session.authorization)\b`)
 
 // needsRestriction reports whether the transaction must run in its login's restricted role, as it would on a direct connection.
 // A backend has the login's own role, so a tenant's request needs no statement for this.
@@ -24,9 +35,7 @@ func (g readGuard) needsRestriction() bool {
 
 // formatRestriction returns the statement that assigns the restricted role, unless the client has run SET ROLE or cellshift.check_owner.
 func (g readGuard) formatRestriction(isLocal bool) string {
-	return "SELECT pg_catalog.set_config('role', " + pool.EncodeText(g.backend.RestrictedRole) + ", " + strconv.FormatBool(isLocal) + ")" +
-		" WHERE pg_catalog.current_setting('role') OPERATOR(pg_catalog.=) 'none'" +
-		" AND pg_catalog.concat(pg_catalog.current_setting('cellshift.checked_tenant', true)) OPERATOR(pg_catalog.=) ''"
+	return "SELECT pg_catalog.set_config('role', " + pool.EncodeText(g.backend.RestrictedRole) + ", " + strconv.FormatBool(isLocal) + ") WHERE " + isUnrestrictedSQL
 }
 
 // sendRestriction takes the place of a tenant's guard. A statement that can end transactions needs the role for the session.
@@ -59,7 +68,7 @@ func (g readGuard) allowsPipelinedTransactionControl() bool {
 }
 
 // checkRoleReset fails a restricted statement that can use a table after a reset of the role, which leads to the backend's own role.
-// effects are those of findCallEffects. A trigger's reset does not count, because one such trigger would fail the writes to every table.
+// effects are those of findCallEffects. The router does not know which statements reach a trigger or a view, so checkRestrictionSQL finds their resets.
 func (g readGuard) checkRoleReset(info *sqlscan.Statement, sql string, effects cellcode.CallEffects) error {
 	if !slices.ContainsFunc(effects.ResetSettings, isRoleSetting) || !g.needsRestriction() {
 		return nil
@@ -71,8 +80,28 @@ func (g readGuard) checkRoleReset(info *sqlscan.Statement, sql string, effects c
 	if !callsUnrestrictedCode && (!hasOwnReset || !tableUsePattern.MatchString(sql)) {
 		return nil
 	}
+	return g.failStatement(newRoleResetError())
+}
+
+func newRoleResetError() *pgconn.PgError {
 	failure := newError(pgerrcode.FeatureNotSupported, "without a tenant, a guarded role cannot run code that resets the role, because the router cannot restore the restricted role")
-	return g.failStatement(addHint(failure, "Name a tenant, or connect with options='-c role=none' to bypass the guard."))
+	return addHint(failure, "Name a tenant, or connect with options='-c role=none' to bypass the guard.")
+}
+
+// findHiddenRoleReset reports whether a restricted statement can reset the role without showing that in its text.
+// isNamed means that the text of the cell's code shows the reset.
+func (g readGuard) findHiddenRoleReset(info *sqlscan.Statement, sql string) (isPossible, isNamed bool) {
+	if !info.Kind.AccessesData() || !g.needsRestriction() || info.IsChannelCommand(sql) || assignsRole(info, sql) {
+		return false, false
+	}
+	effects := findCallEffects(g.group, info, g.settings.maskText(sql), g.settings.parameters.HasBackslashEscapes)
+	isNamed = slices.ContainsFunc(effects.ResetSettings, isRoleSetting)
+	return isNamed || effects.MayDefineSetting || info.Flags.Has(sqlscan.FlagRunsDynamicSQL), isNamed
+}
+
+// assignsRole reports whether sql, which accesses data, can itself change the role.
+func assignsRole(info *sqlscan.Statement, sql string) bool {
+	return info.Flags.Has(sqlscan.FlagLocal|sqlscan.FlagChangesSettings) && !info.Flags.Has(sqlscan.FlagRunsDynamicSQL) && roleSettingPattern.MatchString(sql)
 }
 
 func (g readGuard) sendRoleAssignment(isLocal bool) {

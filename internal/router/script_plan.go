@@ -142,9 +142,11 @@ func (p *scriptPlanner) loseGuard(index int, cause string) {
 
 // findImmediateFollowUp returns the cause if a result of listFollowUps for info must precede the next statement, or the commit at the string's end.
 func (p *scriptPlanner) findImmediateFollowUp(info *sqlscan.Statement, sql string, isLast bool) string {
-	switch {
+	switch _, resetsRole := p.guard.findHiddenRoleReset(info, sql); {
 	case isLast && p.isExplicit:
 		return ""
+	case resetsRole:
+		return "it can reach code that resets the restricted role"
 	case p.mayComputeTenantSetting(info, sql):
 		return "it can assign " + sqlscan.TenantSetting + " under a computed name"
 	case info.Kind == sqlscan.KindSetup && info.Flags.Has(sqlscan.FlagDefault) && p.hasSnapshot && p.transaction.tenant != nil:

@@ -56,7 +56,7 @@ func (tr *translator) runUneditedScript(sql string, statements []sqlscan.Stateme
 		return err
 	}
 	if err == nil {
-		// Without a transaction block, only the restoration of a startup value can still apply.
+		// Without a transaction block, only the restoration of a startup value and the check of the restriction can still apply.
 		tr.sendFollowUps(slices.DeleteFunc(followUps, func(next followUp) bool { return next.isCheck && !t.isExplicit() }))
 		sent.hasCommitWithoutWrite = sent.hasCommitWithoutWrite || commitsImplicitly && !sent.hasWritten
 		if t.isExplicit() && !slices.ContainsFunc(statements, func(info sqlscan.Statement) bool { return endsOrRollsBack(info, sql) }) {
@@ -92,6 +92,10 @@ func (tr *translator) recordScript(sent *script, statements []sqlscan.Statement)
 		t.assignsTenantSetting = t.assignsTenantSetting || info.Kind == sqlscan.KindSetTenant && !info.Flags.Has(sqlscan.FlagLocal)
 		if endsTransaction(*info) {
 			followUps, canGuardCommit = nil, false
+		}
+		if !info.Kind.AccessesData() || assignsRole(info, text) {
+			// The check could not tell this statement's change of the role from that of the cell's code.
+			followUps = slices.DeleteFunc(followUps, func(next followUp) bool { return next.source == originRestrictionCheck })
 		}
 		hasAccessedData = hasAccessedData || info.Kind.AccessesData()
 		tr.recordProgress(info, text)

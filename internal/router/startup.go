@@ -100,7 +100,7 @@ func (s *session) reportLoginParameters() error {
 		return s.attacher.failLogin(group, refusal)
 	}
 	group.Catalog.Refresh()
-	login, err := group.GetLoginState()
+	login, err := group.GetLoginState(s.settings.startup)
 	if err != nil {
 		return s.attacher.retryUnavailable(group, nil, route, err)
 	}
@@ -111,9 +111,11 @@ func (s *session) reportLoginParameters() error {
 		return nil
 	}
 	s.wait.needsSeparateHandOver = true
+	s.attacher.needsLoginState = login.HasPinningState
 	if err := s.attacher.attachBackend(nil); err != nil {
 		return err
 	}
+	s.attacher.needsLoginState = false
 	s.group.StoreLoginParameters(s.settings.current, s.backend.Parameters)
 	s.settings.reportParameters(&s.client, s.backend.Parameters)
 	if s.processIDs.isPinnedLogin {

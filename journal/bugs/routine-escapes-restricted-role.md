@@ -15,6 +15,6 @@ Only a backend that logs in with the restricted role would serve both. That need
 
 **Cost.** No statement is added. Both refusals also affect routines that use no tenant's table.
 
-**Open.** A reset that the statement's calls do not show still lifts the guard: one in a trigger, in SQL that is data, or with `SET LOCAL`. Refusing for a trigger would fail the writes to every table, since the router does not know its table.
+A reset that the statement's calls do not show needed [a second fix](hidden-role-reset-lifts-guard.md).
 
-**Tests.** `TestClientCannotUndoTheRouterGuard`, and the expected failure `test/bugs/access/reset-role-in-trigger-lifts-guard.sh`.
+**Test.** `TestClientCannotUndoTheRouterGuard`.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"maps"
 	"net"
 	"net/url"
 	"os"
@@ -44,6 +45,8 @@ type endpoint struct {
 	user *auth.User
 	// omitsDefaultRole makes the session start in the login's own role.
 	omitsDefaultRole bool
+	// startupValues are further startup parameters. They override omitsDefaultRole.
+	startupValues map[string]string
 	// tls overrides the options of cell.
 	tls TLSOptions
 }
@@ -141,6 +144,7 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	if target.omitsDefaultRole {
 		config.RuntimeParams["role"] = "none"
 	}
+	maps.Copy(config.RuntimeParams, target.startupValues)
 	// The server then ends a statement whose connection the router has closed.
 	config.RuntimeParams["client_connection_check_interval"] = "500ms"
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)

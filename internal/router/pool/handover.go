@@ -81,6 +81,9 @@ type handOver struct {
 // NeedsHandOver reports that the backend has not been reset for the client that holds it.
 func (b *Backend) NeedsHandOver() bool { return b.needsHandOver }
 
+// HasLoginState reports that no hand-over has yet removed what the login triggers have left on the backend.
+func (b *Backend) HasLoginState() bool { return !b.isHandedOver }
+
 // AppendHandOver queues one transaction that checks the backend for state of the previous client, resets it and applies
 // settings. The new client's messages must follow with no Sync in between: the server then skips them if the
 // hand-over fails, and their own failure cannot undo it. After ErrHandOverRefused, the caller no longer holds the backend.

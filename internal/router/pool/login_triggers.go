@@ -1,21 +1,26 @@
 package pool
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
+	"unique"
 
-	"github.com/jackc/pgerrcode"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/schema/cellcode"
 	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
 const (
+	// maxLoginSampleCount bounds loginTriggers.samples.
+	maxLoginSampleCount = 256
+
 	loginSessionSQL = "SET LOCAL search_path = pg_catalog; "
 	// privilegedSettingsSQL lists the settings that a SECURITY DEFINER trigger has assigned, and that would fail every hand-over.
 	// It omits session_replication_role, whose loss would change what writes do.
@@ -48,7 +53,12 @@ type loginTriggers struct {
 	// version advances when the triggers can have changed.
 	version atomic.Uint64
 	reads   singleflight.Group
-	last    atomic.Pointer[loginSample]
+	// readMutex limits the reads to one connection.
+	readMutex sync.Mutex
+
+	mutex sync.Mutex
+	// samples are indexed by the key of the startup settings of their connection.
+	samples map[unique.Handle[string]]loginSample
 }
 
 type loginSample struct {
@@ -62,30 +72,66 @@ func (t *loginTriggers) mayExist() bool {
 	return exist == nil || *exist
 }
 
-// GetLoginState opens a connection if the cell can have a login trigger, at most once in loginValidity. If that fails, an earlier result applies.
-func (g *Group) GetLoginState() (LoginState, error) {
-	triggers := &g.loginTriggers
-	if !triggers.mayExist() {
+func (t *loginTriggers) findSample(startup *Settings) (loginSample, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	sample, isFound := t.samples[startup.key]
+	return sample, isFound
+}
+
+func (t *loginTriggers) storeSample(startup *Settings, sample loginSample) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.samples == nil {
+		t.samples = map[unique.Handle[string]]loginSample{}
+	}
+	if len(t.samples) >= maxLoginSampleCount {
+		maps.DeleteFunc(t.samples, func(key unique.Handle[string], _ loginSample) bool { return key != DefaultSettings.key })
+	}
+	t.samples[startup.key] = sample
+}
+
+// GetLoginState returns what the triggers leave in a session that begins with startup. The server shows the assignment of the role or of a
+// custom setting only as a difference from its startup value, so each combination of those values needs a sample of its own.
+func (g *Group) GetLoginState(startup *Settings) (LoginState, error) {
+	if !g.loginTriggers.mayExist() {
 		return LoginState{}, nil
 	}
-	last, version := triggers.last.Load(), triggers.version.Load()
-	if last != nil && last.version == version && time.Since(last.endTime) < loginValidity {
+	values := maps.Clone(startup.Values)
+	maps.DeleteFunc(values, func(name, _ string) bool {
+		return name != "role" && (!strings.Contains(name, ".") || sqlscan.IsOwnSetting(name))
+	})
+	if len(values) > 0 {
+		// If the server refuses a value, the client's hand-over reports that.
+		if state, err := g.sampleLoginState(NewSettings(values)); err == nil {
+			return state, nil
+		}
+	}
+	return g.sampleLoginState(DefaultSettings)
+}
+
+// sampleLoginState opens a connection with startup, at most once in loginValidity. If that fails, an earlier result applies.
+func (g *Group) sampleLoginState(startup *Settings) (LoginState, error) {
+	triggers := &g.loginTriggers
+	version := triggers.version.Load()
+	if last, isFound := triggers.findSample(startup); isFound && last.version == version && time.Since(last.endTime) < loginValidity {
 		return last.state, nil
 	}
-	_, err, _ := triggers.reads.Do("", func() (any, error) {
-		state, err := g.readLoginState()
+	_, err, _ := triggers.reads.Do(startup.key.Value(), func() (any, error) {
+		state, err := g.readLoginState(startup)
 		if err == nil {
-			triggers.last.Store(&loginSample{state: state, version: version, endTime: time.Now()})
+			triggers.storeSample(startup, loginSample{state: state, version: version, endTime: time.Now()})
 		}
 		return nil, err
 	})
-	if last = triggers.last.Load(); last == nil {
-		return LoginState{}, err
+	last, isFound := triggers.findSample(startup)
+	if !isFound {
+		return LoginState{}, cmp.Or(err, ErrUnavailable)
 	}
 	return last.state, nil
 }
 
-func (g *Group) readLoginState() (LoginState, error) {
+func (g *Group) readLoginState(startup *Settings) (LoginState, error) {
 	primary, err := g.GetPrimary()
 	if err != nil {
 		return LoginState{}, err
@@ -94,25 +140,36 @@ func (g *Group) readLoginState() (LoginState, error) {
 	if g.Catalog.Refresh(); !g.loginTriggers.mayExist() {
 		return LoginState{}, nil
 	}
-	backend, err := primary.logIn()
+	g.loginTriggers.readMutex.Lock()
+	defer g.loginTriggers.readMutex.Unlock()
+	backend, err := primary.logInWith(startup)
 	if err != nil {
 		return LoginState{}, err
 	}
 	defer func() { _ = backend.Close() }() // It has no transaction.
-	state, err := backend.readTriggerState(g.Catalog.getChecks().customNames)
+	state, err := backend.readTriggerState(slices.AppendSeq(slices.Clone(g.Catalog.getChecks().customNames), maps.Keys(startup.Values)))
 	if err != nil {
 		return LoginState{}, fmt.Errorf("read the session state of the login triggers: %w", err)
 	}
 	return state, nil
 }
 
-// readTriggerState examines a new backend. The server lists no custom setting, so it asks for customNames and for those in the triggers' text if its role can read that.
+// logInWith is logIn with startup parameters. Their refusal says nothing about the role's other logins, so it is not recorded.
+func (c *connector) logInWith(startup *Settings) (*Backend, error) {
+	if startup == DefaultSettings {
+		return c.logIn()
+	}
+	target := c.target
+	target.omitsDefaultRole, target.startupValues = c.login.isGuardedRole.Load(), startup.Values
+	return openBackend(c.ctx, target)
+}
+
+// readTriggerState examines a new backend. The server lists no custom setting, so it asks for customNames and for those in the triggers' text.
 func (b *Backend) readTriggerState(customNames []string) (state LoginState, err error) {
-	sources, err := b.Query(loginSessionSQL + "SELECT prosrc FROM pg_proc WHERE oid IN (SELECT evtfoid FROM " + cellcode.LoginTriggersSQL + ")")
-	if !pg.HasCode(err, pgerrcode.InsufficientPrivilege) && (err != nil || len(sources) == 0) {
+	sources, err := b.Query(loginSessionSQL + "SELECT pg_get_functiondef(evtfoid) FROM " + cellcode.LoginTriggersSQL)
+	if err != nil || len(sources) == 0 {
 		return state, err
 	}
-	customNames = slices.Clone(customNames)
 	for _, source := range sources {
 		customNames = sqlscan.AppendSettingNames(customNames, source[0])
 	}

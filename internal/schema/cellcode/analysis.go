@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/jackc/pgerrcode"
+
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/schema/typenumber"
 )
@@ -35,14 +37,18 @@ const (
 	// sessionSQL gives the coordinator's session and a router's the same results.
 	sessionSQL = "SET LOCAL search_path = pg_catalog; SET LOCAL jit = off; SET LOCAL client_encoding = 'SQL_ASCII'; "
 	// stampSQL returns the fields of Stamp.
-	stampSQL = `WITH ` + fenceObjectsSQL + `
+	stampSQL = `WITH ` + fenceObjectsSQL + stampFieldsSQL
+	// storedStampSQL is stampSQL for a role that cannot read pg_proc. It takes the fourth field of CatalogState from the analysis of the encoding version %d.
+	storedStampSQL = `WITH ` + tenantSequencePatternSQL + `,
+		global_read_check AS (SELECT FROM cellshift.code_summary WHERE encoding_version = %d AND split_part(catalog_state, ' ', 4) = 't')` + stampFieldsSQL
+	stampFieldsSQL = `
 		SELECT coalesce(code_version::text || concat(' ', extract(epoch FROM pg_postmaster_start_time()), ' ', to_regnamespace('cellshift')::oid, ' ',
 				EXISTS (TABLE global_read_check), ' ', (SELECT md5(description) FROM tenant_sequence_pattern)), ''),
 			CASE WHEN code_version IS NULL THEN -1 ELSE ` + CodeVersionSQL + ` END, coalesce(lock_version, -1),
 			 (extract(epoch FROM clock_timestamp()) * 1000000)::int8
 		FROM (SELECT) AS singleton LEFT JOIN cellshift.catalog_version ON true`
 	// defaultsSQL covers the defaults and login triggers of a new session, which fire no event trigger, and a new installation of the fence, whose types have new OIDs.
-	defaultsSQL = `WITH login_triggers (description) AS (SELECT concat(oid, evtenabled, (SELECT prosrc FROM pg_proc WHERE oid = evtfoid)) FROM ` + LoginTriggersSQL + `)
+	defaultsSQL = `WITH login_triggers (description) AS (SELECT concat(oid, evtenabled, pg_get_functiondef(evtfoid)) FROM ` + LoginTriggersSQL + `)
 		SELECT hashtext(concat(to_regnamespace('cellshift')::oid, ' ', string_agg(concat(setdatabase, ' ', setrole, setconfig), '' ORDER BY setdatabase, setrole),
 			(SELECT string_agg(description, '' ORDER BY description) FROM login_triggers))), EXISTS (TABLE login_triggers)
 		FROM pg_db_role_setting WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND `
@@ -122,7 +128,11 @@ type State struct {
 
 // ReadState scans no catalog of the application's objects. It transfers the stored content only if that differs from known.
 func ReadState(query Query, roles Roles, known Content) (State, error) {
-	rows, err := query(sessionSQL + stampSQL + ";" + defaultsSQL + string(roles) + ";" + fmt.Sprintf(storedSQL, known.GetHash(), encodingVersion))
+	otherSQL := ";" + defaultsSQL + string(roles) + ";" + fmt.Sprintf(storedSQL, known.GetHash(), encodingVersion)
+	rows, err := query(sessionSQL + stampSQL + otherSQL)
+	if pg.HasCode(err, pgerrcode.InsufficientPrivilege) {
+		rows, err = query(sessionSQL + fmt.Sprintf(storedStampSQL, encodingVersion) + otherSQL)
+	}
 	if err != nil {
 		return State{}, fmt.Errorf("read the catalog version: %w", err)
 	}

@@ -1,9 +1,11 @@
 package cellcode
 
+// tenantSequencePatternSQL is an entry of a WITH clause, which has a row if the tenancy file declares a tenant's own sequence.
+const tenantSequencePatternSQL = `tenant_sequence_pattern AS (SELECT description FROM pg_description WHERE classoid = 'pg_class'::regclass AND objsubid = 0
+			AND objoid = (SELECT oid FROM pg_class WHERE relname = 'exhausted_sequence' AND relnamespace = to_regnamespace('cellshift')))`
+
 // fenceObjectsSQL has the entries of applicationObjectsSQL that the installation of the fence changes, which advances no catalog version.
-const fenceObjectsSQL = `-- This has a row if the tenancy file declares a tenant's own sequence.
-		tenant_sequence_pattern AS (SELECT description FROM pg_description WHERE classoid = 'pg_class'::regclass AND objsubid = 0
-			AND objoid = (SELECT oid FROM pg_class WHERE relname = 'exhausted_sequence' AND relnamespace = to_regnamespace('cellshift'))),
+const fenceObjectsSQL = tenantSequencePatternSQL + `,
 		-- This has a row if the cell has global tables, and a fence that can check their reads.
 		global_read_check AS (SELECT FROM pg_proc WHERE proname = 'check_global_reads' AND pronamespace = to_regnamespace('cellshift')
 			AND EXISTS (SELECT FROM pg_proc WHERE proname > 'global_trigger_' AND proname < 'global_trigger_g' AND pronamespace = to_regnamespace('cellshift')))`
