@@ -39,7 +39,7 @@ type Config struct {
 	// ConnectionSettings are pgxpool's keyword/value settings for every cell, such as
 	// "user=app sslmode=verify-full pool_max_conns=20". The route supplies host, port and dbname.
 	ConnectionSettings string
-	// RetryTimeout is the time after which RunTransaction starts no further attempt. A wait for a cutover, or for
+	// RetryTimeout is the time after which RunTransaction starts no further attempt, except on a route that its first refresh finds. A wait for a cutover, or for
 	// the confirmation of a restarted cell, gets at least 5 s.
 	RetryTimeout time.Duration
 }

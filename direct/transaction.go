@@ -63,21 +63,26 @@ func (client *Client) RunTransaction(ctx context.Context, tenant string, options
 	if err != nil {
 		return err
 	}
-	maxWait := initialMaxWait
+	maxWait, hasRefreshed := initialMaxWait, false
 	for retryIndex := 0; ; retryIndex++ {
 		isRetryable, err := client.runAttempt(ctx, current, options, maxWait, work)
 		if maxWait > 0 && isWaitTimeout(err) {
 			// The retries replace the fence's own wait, so they last as long, whatever Config.RetryTimeout is.
 			deadline, maxWait = time.Now().Add(max(time.Until(deadline), domain.MaxWriteWait-maxWait)), 0
 		}
-		if !isRetryable || ctx.Err() != nil || time.Now().After(deadline) && !errors.Is(err, errRestarted) && !errors.Is(err, errRerouted) {
+		isOverdue := time.Now().After(deadline) && !errors.Is(err, errRestarted) && !errors.Is(err, errRerouted)
+		// Each call refreshes the route at least once, or a short Config.RetryTimeout would keep an old one for ever.
+		if !isRetryable || ctx.Err() != nil || isOverdue && hasRefreshed {
 			return err
 		}
+		hasRefreshed = true
 		// Without the controllers the cached route remains, since an aborted cutover makes it valid again.
 		fetched, fetchError := client.refreshRoute(ctx, tenant)
 		switch {
 		case fetchError == nil && fetched != current:
 			current, retryIndex = fetched, 0
+		case isOverdue:
+			return err
 		case errors.Is(err, errRestarted):
 			current = client.keepRoute(tenant, current)
 		case errors.Is(fetchError, errClosed) || pg.Sleep(ctx, backoff.GetDelay(minRetryDelay, maxRetryDelay, retryIndex)) != nil:
