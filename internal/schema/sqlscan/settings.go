@@ -56,10 +56,10 @@ func (s *Statement) scanTenantComment(comments string) {
 	}
 }
 
-// readOperand consumes one argument, and the comma or parenthesis after it.
+// readOperand consumes one argument, and the comma or parenthesis after it. It consumes the whole text if the argument has many calls that read their own.
 func readOperand(tokens *lexer) Operand {
-	// maxDepth bounds the recursion.
-	const maxDepth = 32
+	// maxDepth bounds the recursion, and maxCallCount the number of enclosing calls that read one token.
+	const maxDepth, maxCallCount = 32, 32
 	depth := tokens.depth
 	isEnd := func(current token) bool {
 		return current.kind == tokenEnd || tokens.depth < depth || tokens.depth == depth && current.isSymbol(',')
@@ -83,8 +83,14 @@ func readOperand(tokens *lexer) Operand {
 		text, isDecoded := first.decodeValue()
 		operand.Text, operand.IsComputed = text, !isDecoded || first.isName() && !first.isAnyWord("true", "false")
 	}
-	previous := first
+	previous, callCount := first, 0
 	for current := tokens.readToken(); !isEnd(current); previous, current = current, tokens.readToken() {
+		if previous.isName() && (strings.EqualFold(previous.text, "set_config") || strings.EqualFold(previous.text, "current_setting")) {
+			if callCount++; callCount > maxCallCount {
+				tokens.offset = len(tokens.sql)
+				return Operand{IsComputed: true}
+			}
+		}
 		operand.IsComputed = operand.IsComputed || !precedesCastType(current) && (!precedesCastType(previous) || !current.isName())
 		if name, _ := current.decodeValue(); current.isName() && !precedesCastType(current) && !operand.IsComputed {
 			operand.Casts = append(operand.Casts, name)
@@ -155,7 +161,7 @@ func ListAssignedSettings(sql string, hasBackslashEscapes bool) (names []string)
 	}
 	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
 		if current.isWord("set_config") && tokens.readToken().isSymbol('(') {
-			if name := readOperand(&tokens); !name.IsComputed {
+			if name := readOperand(new(tokens)); !name.IsComputed {
 				names = AppendSettingNames(names, name.Text)
 			}
 		}
