@@ -50,6 +50,9 @@ type Server struct {
 	replayBarrier     barrier
 	visibilityBarrier barrier
 	monitorError      atomic.Pointer[error]
+	// primaryStartTime identifies the server's last run as a primary, and deposedStartTime the last one beside a primary
+	// of a later timeline, to which the group never returns. The group's mutex guards both.
+	primaryStartTime, deposedStartTime string
 	// isProbed is true once the first query of the role has ended.
 	isProbed atomic.Bool
 }
@@ -78,7 +81,7 @@ func (m *Manager) newGroup(address *routes.Cell, user *auth.User) *Group {
 // GetGroup returns the group that the server belongs to.
 func (s *Server) GetGroup() *Group { return s.group }
 
-// GetPrimary returns the server that was last seen as the primary with the highest timeline.
+// GetPrimary returns the server that was last seen as the primary with the highest timeline, or that has replaced it.
 func (g *Group) GetPrimary() (*Server, error) {
 	// A probe records the primary before it ends, so the primary is loaded last.
 	isProbing := slices.ContainsFunc(g.servers, func(server *Server) bool { return !server.isProbed.Load() })

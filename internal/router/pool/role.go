@@ -15,7 +15,7 @@ const (
 	// roleSQL reports a standby's timeline late, never early: the control file follows replay.
 	roleSQL = `SELECT pg_catalog.pg_is_in_recovery(), CASE WHEN pg_catalog.pg_is_in_recovery()
 		THEN pg_catalog.to_hex(GREATEST((pg_catalog.pg_control_checkpoint()).timeline_id, (pg_catalog.pg_control_recovery()).min_recovery_end_timeline))
-		ELSE ` + primaryTimelineSQL + ` END`
+		ELSE ` + primaryTimelineSQL + ` END, pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())`
 )
 
 // sharedRole is the last result of roleSQL on a host, so that the groups of all users need one connection to it.
@@ -70,7 +70,7 @@ func (s *Server) updateRole() bool {
 	default:
 		s.monitorError.Store(nil)
 		s.standbyTimeline.Store(0)
-		s.group.recordPrimary(s, parseTimeline(row[1]))
+		s.recordPrimary(parseTimeline(row[1]), row[2])
 		return true
 	}
 }
@@ -85,16 +85,45 @@ func parseTimeline(hexadecimal string) uint64 {
 	return timeline
 }
 
-// recordPrimary ignores a deposed primary that is still running.
-func (g *Group) recordPrimary(server *Server, timeline uint64) {
+// recordPrimary follows a server that is not in recovery. A later timeline shows a promotion. Any other server is a deposed primary, unless it has replaced the group's.
+func (s *Server) recordPrimary(timeline uint64, startTime string) {
+	g := s.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	s.primaryStartTime = startTime
 	if timeline <= g.primaryTimeline {
-		return
+		current := g.primary.Load()
+		if current == nil || current == s || s.deposedStartTime == startTime {
+			return
+		}
+		g.mutex.Unlock()
+		isDeposed := current.isRunningAsPrimary()
+		isReplacement := !isDeposed && s.isConfirmed()
+		g.mutex.Lock()
+		if isDeposed {
+			s.deposedStartTime = startTime
+		}
+		if !isReplacement || g.primary.Load() != current {
+			return
+		}
+	} else if current := g.primary.Load(); current != nil && current != s {
+		current.deposedStartTime = current.primaryStartTime
 	}
 	g.primaryTimeline = timeline
-	if previous := g.primary.Swap(server); previous != nil && previous != server {
-		slog.Info("following promotion", "cell", g.Address.Name, "primary", server.target.host, "timeline", timeline)
+	if previous := g.primary.Swap(s); previous != nil && previous != s {
+		slog.Info("following promotion", "cell", g.Address.Name, "primary", s.target.host, "timeline", timeline)
 		previous.closeBackends()
 	}
+}
+
+// isRunningAsPrimary asks the server, and is false if that fails.
+func (s *Server) isRunningAsPrimary() bool {
+	row, err := s.queryRow(roleSQL)
+	return err == nil && row[0] == "f"
+}
+
+// isConfirmed reports whether a controller has confirmed the server since its start or promotion.
+func (s *Server) isConfirmed() bool {
+	row, err := s.queryRow("SELECT cellshift.is_server_confirmed()")
+	return err == nil && row[0] == "t"
 }
