@@ -29,14 +29,14 @@ type attacher struct {
 	// needsLoginState is true during the attachment for a login whose triggers create state that only a new server process has.
 	needsLoginState bool
 	// isDescribingTenantCall is true during the attachment for a Parse or Describe of a statement whose Bind can name a tenant.
-	// Any cell can answer that, so hasSubstituteCell means that one stands in for the session's unavailable cell, and must run nothing without a tenant.
+	// Any cell can answer that, so hasSubstituteCell means that one stands in for the session's unavailable cell, and must run nothing.
 	isDescribingTenantCall, hasSubstituteCell bool
 }
 
 // attachBackend gives the session a backend, if it has none, and queues the transaction's
 // prelude on it. info is the statement that needs it, or nil.
 func (a *attacher) attachBackend(info *sqlscan.Statement) error {
-	if a.hasSubstituteCell && a.transaction.tenant == nil && !a.isDescribingTenantCall {
+	if a.hasSubstituteCell && !a.isDescribingTenantCall {
 		if err := a.state.leaveBackend(); err != nil {
 			return err
 		}
@@ -171,7 +171,10 @@ func (a *attacher) tryAttach(info *sqlscan.Statement) error {
 			return a.failLogin(group, refusal)
 		}
 	}
-	standby := a.selectStandby(group, info)
+	var standby *pool.Server
+	if route != nil {
+		standby = a.selectStandby(group, info)
+	}
 	server := standby
 	if server == nil {
 		server, err = group.GetPrimary()
@@ -190,7 +193,7 @@ func (a *attacher) tryAttach(info *sqlscan.Statement) error {
 			return err
 		}
 	}
-	backend, err := a.acquireBackend(server, standby, route)
+	backend, err := a.acquireBackend(server, standby, route, info)
 	if err != nil {
 		return err
 	}
@@ -295,11 +298,14 @@ func (a *attacher) selectGroup() (*pool.Group, *routes.Route, error) {
 		return nil, nil, a.failStatement(a.wait.failure)
 	}
 	t := &a.transaction
-	a.hasSubstituteCell = t.tenant == nil && a.isDescribingTenantCall && a.cell != "" && a.wait.lastRetry.reason == retryUnavailable
+	a.hasSubstituteCell = a.isDescribingTenantCall && !t.isStarted() && (t.tenant != nil || a.cell != "") && a.wait.lastRetry.reason == retryUnavailable
 	if t.tenant == nil && a.cell != "" && !a.hasSubstituteCell {
 		return a.selectNamedGroup()
 	}
-	if t.tenant == nil {
+	if t.tenant == nil || a.hasSubstituteCell {
+		if failed := a.wait.lastRetry.cell; a.hasSubstituteCell {
+			a.router.failedCatalogCell.Store(&failed)
+		}
 		cells := a.router.routes.ListCells()
 		switch {
 		case len(cells) == 0 && a.router.IsReady():
@@ -354,9 +360,11 @@ func (a *attacher) selectNamedGroup() (*pool.Group, *routes.Route, error) {
 }
 
 // acquireBackend takes a backend of server, which equals standby unless that is nil. It returns nil if the lease must be settled first.
-func (a *attacher) acquireBackend(server, standby *pool.Server, route *routes.Route) (*pool.Backend, error) {
+func (a *attacher) acquireBackend(server, standby *pool.Server, route *routes.Route, info *sqlscan.Statement) (*pool.Backend, error) {
 	request := pool.Request{Client: &a.state.poolClient, IsUrgent: a.wait.hasWaited() || a.wait.refusedBackendCount > 0}
-	if a.transaction.tenant != nil {
+	if info != nil && info.Flags.Has(sqlscan.FlagEndsPrepared) && !a.transaction.isExplicit() {
+		request.Tenant = pool.PreparedEndQueue
+	} else if a.transaction.tenant != nil {
 		request.Tenant = a.transaction.tenant.Key
 	}
 	backend, waiter := server.Acquire(request)

@@ -81,7 +81,7 @@ func (tr *translator) attachForDescription(target *statement) error {
 		}
 	}
 	tr.recordNullableSettings(target.info, target.SQL)
-	tr.attacher.isDescribingTenantCall = len(target.info.SetConfigCalls) > 0
+	tr.attacher.isDescribingTenantCall = len(target.info.SetConfigCalls) > 0 && target.info.Kind == sqlscan.KindSelect && !target.info.Flags.Has(sqlscan.FlagConditional)
 	defer func() { tr.attacher.isDescribingTenantCall = false }()
 	return tr.attacher.attachBackend(target.info)
 }
@@ -89,6 +89,9 @@ func (tr *translator) attachForDescription(target *statement) error {
 func (tr *translator) findStatement(name []byte) (*statement, error) {
 	if found := tr.statements.getStatement(name); found != nil {
 		return found, nil
+	}
+	if tr.mayHaveSQLStatement(name) {
+		return tr.newSQLStatement(name), nil
 	}
 	return nil, tr.failStatement(newError(pgerrcode.InvalidSQLStatementName, "prepared statement %q does not exist", name))
 }
@@ -275,6 +278,9 @@ func (tr *translator) translateClose(message wire.Message) error {
 	switch {
 	case err != nil:
 		return err
+	case target == wire.TargetStatement && tr.mayHaveSQLStatement(name):
+		tr.transaction.effects |= sqlscan.FlagMayUnpin
+		tr.forwardMessage(message)
 	case target == wire.TargetStatement:
 		// Backends keep the statement for other clients.
 		tr.queueReply(closeCompleteReply)

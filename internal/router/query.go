@@ -3,6 +3,7 @@ package router
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/cellshift/cellshift/internal/router/wire"
 	"github.com/cellshift/cellshift/internal/schema/sqlscan"
@@ -107,11 +108,12 @@ func (tr *translator) sendAutocommitQuery(message wire.Message, sql string, stat
 }
 
 // needsSimpleProtocol reports whether the extended protocol can change what info does. It drops the rows of a SELECT that a rule adds,
-// such as that of pg_settings, and runs deferred triggers without a current_query().
+// such as that of pg_settings, runs deferred triggers without a current_query(), and needs values for the parameters of EXPLAIN (GENERIC_PLAN).
 func (tr *translator) needsSimpleProtocol(info *sqlscan.Statement, sql string) bool {
 	catalog := &tr.group.Catalog
 	if info.Kind != sqlscan.KindSelect || info.Flags.Has(sqlscan.FlagWrites) {
-		return info.Flags.Has(sqlscan.FlagChangesSettings) || catalog.HasRuleOrDeferrableTrigger()
+		return info.Flags.Has(sqlscan.FlagChangesSettings) || catalog.HasRuleOrDeferrableTrigger() ||
+			sqlscan.IsExplain(sql) && strings.Contains(sql, "$")
 	}
 	return catalog.HasRuleOrDeferrableTrigger() &&
 		slices.ContainsFunc(sqlscan.ListCalledFunctions(tr.settings.maskText(sql), tr.settings.parameters.HasBackslashEscapes), catalog.HasFunction)

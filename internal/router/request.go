@@ -51,6 +51,8 @@ func (s *session) waitForRequest() error {
 			continue
 		case s.isPinned:
 			err = s.state.waitWhilePinned()
+		case s.hasOnlyDescribed():
+			err = s.waitAfterDescription()
 		default:
 			err = s.waitWhileIdle()
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
+	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/router/routes"
 )
 
@@ -94,6 +95,9 @@ func (s *session) handleLostBackend(err error) error {
 		s.requestAttempt.retry = retry{reason: retryOnPrimary}
 	case s.requestAttempt.isReplayable() && (!s.transaction.isStarted() || endedBeforeGuard):
 		s.requestAttempt.retry = retry{reason: retryUnavailable, route: s.route, cell: s.group.Address.Name, cause: lost.cause}
+	case !s.requestAttempt.hasCompletedStatement && pg.HasCode(lost.cause, pgerrcode.IdleInTransactionSessionTimeout, pgerrcode.IdleSessionTimeout):
+		// The server was waiting for a message, and had sent the tag of each statement that it had run.
+		return uncommittedError{newLostBackendError(lost.cause, false)}
 	default:
 		return newLostBackendError(lost.cause, s.pipeline.mayHaveCommitted)
 	}

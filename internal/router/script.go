@@ -48,12 +48,21 @@ func (tr *translator) sendScript(sql string, statements []sqlscan.Statement) err
 }
 
 // sendCheckedScript is the part of sendScript that follows checkScript.
-func (tr *translator) sendCheckedScript(sql string, statements []sqlscan.Statement) error {
-	if !tr.mayEditScript(sql, statements) {
-		return tr.runUneditedScript(sql, statements)
+func (tr *translator) sendCheckedScript(sql string, statements []sqlscan.Statement) (err error) {
+	hasPlaceholders := tr.sendPlaceholders(sql, statements)
+	if tr.mayEditScript(sql, statements) {
+		tr.sendEditedScript(sql, statements)
+	} else {
+		err = tr.runUneditedScript(sql, statements)
 	}
-	tr.sendEditedScript(sql, statements)
-	return nil
+	if !hasPlaceholders {
+		return err
+	}
+	if err == nil {
+		err = tr.receiveResponses()
+	}
+	tr.recordDeallocations(statements)
+	return err
 }
 
 // checkScript applies the script's changes of tenant, checks its statements, and attaches a backend.

@@ -35,7 +35,7 @@ type stateKeeper struct {
 	lockingTenants []pinningTenant
 	// hasSeed means that the session has seeded random() since its last DISCARD ALL. It implies isPinned between transactions.
 	hasSeed bool
-	// hasHiddenSettings means that the backend can have a setting whose name the router does not know. It implies isPinned between transactions.
+	// hasHiddenSettings means that the backend can have a setting whose name the router does not know, or which it may not assign. It implies isPinned between transactions.
 	hasHiddenSettings bool
 	// hasReadSequenceState means that one of the session's statements could call currval or lastval. It is never cleared.
 	hasReadSequenceState bool
@@ -149,6 +149,10 @@ func (k *stateKeeper) recordSessionState(effects sqlscan.Flags, customSettings [
 	if err != nil {
 		k.discardBackend()
 		return newLostBackendError(err, false)
+	}
+	if !k.isPinned && !k.backend.IsStandby && k.settings.current.NeedsOtherRole() {
+		k.hasHiddenSettings = true
+		return k.recordSessionState(sqlscan.FlagHidesSettingName, nil)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"encoding/binary"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,10 +15,14 @@ import (
 	"github.com/cellshift/cellshift/internal/schema/sqlscan"
 )
 
+var unknownCastPattern = regexp.MustCompile(`(?i)(::|\bas\s)\s*(pg_catalog\.)?"?unknown\b`)
+
 // statement is a client's prepared statement. Its parameter types have the OIDs that the client knows.
 type statement struct {
 	pool.Statement
 	info *sqlscan.Statement
+	// isFromSQL means that PREPARE has created the statement, which therefore exists only on the session's backend.
+	isFromSQL bool
 	// hasRun is set for the unnamed statement.
 	hasRun bool
 	// settings are the session's at Parse, or nil if no other client may share the statement.
@@ -167,6 +172,9 @@ func (tr *translator) sendParse(target *statement, source origin) *pool.Prepared
 
 // ensurePrepared makes the backend hold the statement, with the description that the client was given.
 func (tr *translator) ensurePrepared(target *statement) error {
+	if target.isFromSQL {
+		return nil
+	}
 	if target.Name == "" {
 		if tr.backend.Unnamed == &target.Statement {
 			return nil
@@ -219,6 +227,8 @@ func (c *statement) recordDescription(prepared *pool.Prepared, description wire.
 	case c.Signature != 0:
 	case description.GetType() != wire.ParameterDescription:
 		c.Signature = prepared.Signature
+	case strings.Contains(strings.ToLower(c.SQL), "unknown") && unknownCastPattern.MatchString(c.SQL):
+		// The server describes such a parameter as text, but cannot cast one that is declared so. The signature still shows another type.
 	default:
 		// The client encodes its values for these types, so other backends must not infer different ones.
 		index := 0

@@ -9,13 +9,14 @@ import (
 
 	"github.com/cellshift/cellshift/internal/router/wire"
 	"github.com/cellshift/cellshift/internal/schema/sqlscan"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 var (
 	settingValueStatement = NewInternalStatement("SELECT pg_catalog.encode(pg_catalog.convert_to(pg_catalog.current_setting($1), " + valueEncodingSQL + "), 'hex')")
-	// irregularSettings change another setting, are another's former name, or do not outlast their transaction.
+	// irregularSettings change another setting, are another's former name, do not outlast their transaction, or affect the read of a setting.
 	irregularSettings = slices.Concat(guardSettings, []string{
-		"role", "session_authorization", "sort_mem", "vacuum_mem", "transaction_isolation", "transaction_read_only", "transaction_deferrable",
+		"role", "session_authorization", "sort_mem", "vacuum_mem", "transaction_isolation", "transaction_read_only", "transaction_deferrable", isolationSetting,
 	})
 )
 
@@ -24,11 +25,15 @@ var (
 func (s *sessionState) RecordAssignments(statements []*Statement, previous *Settings) (*Settings, error) {
 	values := make(map[string]string, len(previous.Values)+len(statements))
 	maps.Copy(values, previous.Values)
-	for _, statement := range statements {
-		name := sqlscan.FindAssignedSetting(statement.SQL)
-		if name == "" || !isPrintableASCII(name) || slices.Contains(irregularSettings, name) {
-			return nil, nil
-		}
+	names := sliceutil.Map(statements, func(statement *Statement) string { return sqlscan.FindAssignedSetting(statement.SQL) })
+	if slices.ContainsFunc(names, func(name string) bool {
+		// Only pg_settings shows whether a setting needs the privileges of the session's role.
+		_, isKnown := previous.Values[name]
+		return name == "" || !isPrintableASCII(name) || slices.Contains(irregularSettings, name) || !isKnown && previous.Values["role"] != ""
+	}) {
+		return nil, nil
+	}
+	for _, name := range names {
 		value, err := s.readSetting(name)
 		if IsStatementError(err) {
 			return nil, nil
@@ -38,18 +43,18 @@ func (s *sessionState) RecordAssignments(statements []*Statement, previous *Sett
 		values[name] = value
 	}
 	// A function can have changed others before. If the cell has one, the outdated fingerprint makes the next hand-over return the backend to this client.
-	s.settings = NewSettings(values)
+	s.settings = newPrivilegedSettings(values, previous.privileges)
 	return s.settings, nil
 }
 
 // readSetting needs no round trip for a setting that the server reports.
-func (c *connection) readSetting(name string) (string, error) {
-	for reportedName, value := range c.Parameters.Values {
+func (s *sessionState) readSetting(name string) (string, error) {
+	for reportedName, value := range s.Parameters.Values {
 		if strings.EqualFold(reportedName, name) && isPrintableASCII(value) {
 			return value, nil
 		}
 	}
-	rows, err := c.queryPrepared(settingValueStatement, wire.AppendBinaryArguments(nil, []byte(name)))
+	rows, err := s.queryPrepared(settingValueStatement, wire.AppendBinaryArguments(nil, []byte(name)))
 	if err != nil {
 		return "", err
 	}

@@ -66,6 +66,8 @@ type Backend struct {
 	handOver           handOver
 	// isHandedOver is false until the backend's first hand-over has succeeded.
 	isHandedOver bool
+	// hasEarlierSchema means that the schema cellshift lacked the functions of format version 6 at the login.
+	hasEarlierSchema bool
 	// serverStartTime is in seconds since the epoch.
 	serverStartTime string
 	// quota is that of the tenant whose client holds the backend, or nil.
@@ -83,6 +85,8 @@ type sessionState struct {
 	connection
 	// RestrictedRole is the role of a transaction without a tenant. It is empty unless the login is a guarded role.
 	RestrictedRole string
+	// loginName is the role that has logged in, and loginIsolation the value of isolationSetting after that.
+	loginName, loginIsolation string
 	// settings are those that were last assigned or recorded.
 	settings         *Settings
 	fingerprint      fingerprint
@@ -160,7 +164,7 @@ func openBackend(ctx context.Context, target endpoint) (*Backend, error) {
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
-	backend := &Backend{sessionState: sessionState{settings: DefaultSettings, connection: connection{
+	backend := &Backend{sessionState: sessionState{settings: DefaultSettings, loginName: target.user.Name, connection: connection{
 		Conn: wire.NewConn(hijacked.Conn, maxBackendMessageSize), Status: hijacked.TxStatus, host: target.host,
 		cancel:   pgproto3.CancelRequest{ProcessID: hijacked.PID, SecretKey: hijacked.SecretKey},
 		prepared: map[string]*Prepared{},
@@ -213,6 +217,10 @@ func (c *connection) Query(sql string) ([][]string, error) {
 }
 
 func (c *connection) queryOnce(sql string) ([][]string, error) {
+	if c.Status == wire.StatusIdle {
+		// A default of SERIALIZABLE fails on a standby, and with DEFERRABLE waits for other transactions.
+		sql = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; " + sql
+	}
 	c.Output, c.Unnamed = wire.AppendText(c.Output, wire.Query, sql), nil
 	return c.readUntilReady(nil)
 }

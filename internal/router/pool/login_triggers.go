@@ -22,10 +22,6 @@ const (
 	maxLoginSampleCount = 256
 
 	loginSessionSQL = "SET LOCAL search_path = pg_catalog; "
-	// privilegedSettingsSQL lists the settings that a SECURITY DEFINER trigger has assigned, and that would fail every hand-over.
-	// It omits session_replication_role, whose loss would change what writes do.
-	privilegedSettingsSQL = `SELECT lower(name) FROM pg_settings
-		WHERE source = 'session' AND context <> 'user' AND name <> 'session_replication_role' AND NOT has_parameter_privilege(session_user, name, 'SET')`
 )
 
 // LoginState is what the application's login triggers leave in a new session. It is immutable.
@@ -174,16 +170,13 @@ func (b *Backend) readTriggerState(customNames []string) (state LoginState, err 
 		customNames = sqlscan.AppendSettingNames(customNames, source[0])
 	}
 	customNames = slices.DeleteFunc(customNames, func(name string) bool { return !sqlscan.IsPlainSettingName(name) })
-	if state.settings, err = b.readSettings(b.Query, "", nil, customNames); err != nil {
-		return state, err
-	}
-	privileged, err := b.Query(loginSessionSQL + privilegedSettingsSQL)
+	settings, privileges, err := b.readSettings(b.Query, "", nil, customNames)
 	if err != nil {
 		return state, err
 	}
-	for _, row := range privileged {
-		delete(state.settings, row[0])
-	}
+	// A SECURITY DEFINER trigger can assign settings that would fail every hand-over. The loss of session_replication_role would change what writes do.
+	maps.DeleteFunc(settings, func(name, _ string) bool { return privileges[name] != "" && name != "session_replication_role" })
+	state.settings = settings
 	b.ExpectSessionLock()
 	state.HasPinningState, err = b.HasPinningState()
 	return state, err

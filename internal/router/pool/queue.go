@@ -13,6 +13,8 @@ type tenantQuota struct {
 	// activeCount includes pinnedCount.
 	activeCount, pinnedCount int
 	waiters                  []*Waiter
+	// endsPrepared is true for PreparedEndQueue.
+	endsPrepared bool
 }
 
 // Waiter is a queued request for a backend.
@@ -30,7 +32,7 @@ type Waiter struct {
 func (p *Pool) getQuota(tenant domain.TenantKey) *tenantQuota {
 	quota := p.quotas[tenant]
 	if quota == nil {
-		quota = &tenantQuota{}
+		quota = &tenantQuota{endsPrepared: tenant == PreparedEndQueue}
 		p.quotas[tenant] = quota
 	}
 	return quota
@@ -48,7 +50,7 @@ func (p *Pool) canTakeBackend(quota *tenantQuota) bool {
 	isBelowLimit := func(heldCount, capacity int) bool {
 		return heldCount*(p.limits.Size-p.limits.TenantSize) < p.limits.TenantSize*(capacity-p.activeCount)
 	}
-	return isBelowLimit(quota.activeCount-p.countExempt(quota.pinnedCount), p.getSize()) && isBelowLimit(quota.activeCount, p.host.quota)
+	return quota.isExemptFromLimits() || isBelowLimit(quota.activeCount-p.countExempt(quota.pinnedCount), p.getSize()) && isBelowLimit(quota.activeCount, p.host.quota)
 }
 
 // countExempt returns how many of pinnedCount backends are outside Limits. Only a share can take its place as their bound.

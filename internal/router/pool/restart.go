@@ -40,6 +40,10 @@ func (c *connector) openCheckedBackend() (*Backend, error) {
 	if err != nil {
 		return nil, err
 	}
+	if backend.hasEarlierSchema {
+		_ = backend.Close() // It has no transaction.
+		return nil, fmt.Errorf("no controller has upgraded the schema cellshift on %s yet: %w", c.target.host, ErrUnavailable)
+	}
 	if err := c.checkServerStart(backend); err != nil {
 		_ = backend.Close() // The check's error is the cause.
 		return nil, fmt.Errorf("check the start of %s: %w", c.target.host, err)

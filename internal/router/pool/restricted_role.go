@@ -5,13 +5,16 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
+
 	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
-// loginStateSQL returns the server's start time and, with one of the two expressions, the role in which the login's direct sessions start.
+// loginStateSQL returns the server's start time, the default isolation level and, with one of the two expressions, the role in which the login's direct sessions start.
 // It reads no catalog, on which the application can lack privileges.
 const (
-	loginStateSQL  = "SELECT pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time()), "
+	loginStateSQL  = "SELECT pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time()), pg_catalog.current_setting('" + isolationSetting + "'), "
 	currentRoleSQL = "pg_catalog.current_setting('role')"
 	omittedRoleSQL = "cellshift.get_restricted_role(session_user)"
 )
@@ -53,12 +56,14 @@ func (b *Backend) readLoginState(omitsDefaultRole bool) error {
 	switch {
 	case err == nil:
 		b.admissionLock.backendIdentity = rows[1][0]
-	case len(rows) == 0 || !IsStatementError(err): // An earlier format version lacks the second function.
+	case len(rows) == 0 || !IsStatementError(err):
 		return err
+	default:
+		b.hasEarlierSchema = pg.HasCode(err, pgerrcode.UndefinedFunction)
 	}
-	b.serverStartTime = rows[0][0]
-	if strings.HasPrefix(rows[0][1], fence.RestrictedRolePrefix) {
-		b.RestrictedRole = rows[0][1]
+	b.serverStartTime, b.loginIsolation = rows[0][0], rows[0][1]
+	if strings.HasPrefix(rows[0][2], fence.RestrictedRolePrefix) {
+		b.RestrictedRole = rows[0][2]
 	}
 	return nil
 }

@@ -86,6 +86,7 @@ func (s *scaler) checkQueue() {
 	s.recordLoad(now)
 	s.growForQueue(now, blockedCount)
 	s.pool.startDials()
+	s.pool.startOverflowDial(now)
 }
 
 func (s *scaler) growForQueue(now time.Time, blockedCount int) {

@@ -20,6 +20,21 @@ import (
 // valueEncodingSQL is the encoding of Settings.Values. A database in SQL_ASCII accepts bytes that have no conversion.
 const valueEncodingSQL = "CASE WHEN pg_catalog.getdatabaseencoding() OPERATOR(pg_catalog.=) 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END"
 
+const isolationSetting = "default_transaction_isolation"
+
+// privilege says which role may assign a setting. The zero value stands for the login's own role.
+type privilege string
+
+const (
+	privilegeOfCurrentRole privilege = "current role"
+	// privilegeOfOtherRole is that of a SECURITY DEFINER function's owner, or of a role that the session has left.
+	privilegeOfOtherRole privilege = "other role"
+)
+
+// privilegeSQL returns the privilege for a row of pg_settings.
+const privilegeSQL = `CASE WHEN context OPERATOR(pg_catalog.=) 'user' OR pg_catalog.has_parameter_privilege(@login@::pg_catalog.name, name, 'SET') THEN ''
+	WHEN pg_catalog.has_parameter_privilege(name, 'SET') THEN '` + string(privilegeOfCurrentRole) + `' ELSE '` + string(privilegeOfOtherRole) + `' END`
+
 // guardSettings are assigned by the router's guard, and are no part of a client's state.
 var guardSettings = append([]string{"cellshift.max_wait_ms"}, tenantSettings...)
 
@@ -34,7 +49,9 @@ type Settings struct {
 	Values map[string]string
 	// Scope is equal for settings under which SQL text has the same meaning.
 	Scope string
-	// key is equal for equal Values.
+	// privileges has the names among Values that the login's own role may not assign.
+	privileges map[string]privilege
+	// key is equal for equal Values and privileges.
 	key unique.Handle[string]
 	// assignment, bound to arguments, gives these settings to a backend after RESET ALL. It is nil without Values.
 	assignment *Statement
@@ -47,11 +64,19 @@ type Settings struct {
 var DefaultSettings = NewSettings(nil)
 
 // NewSettings takes ownership of values, which must be in UTF-8 unless the cells use SQL_ASCII.
-func NewSettings(values map[string]string) *Settings {
+func NewSettings(values map[string]string) *Settings { return newPrivilegedSettings(values, nil) }
+
+func newPrivilegedSettings(values map[string]string, privileges map[string]privilege) *Settings {
+	names := sortSettingNames(values)
+	if len(privileges) > 0 {
+		// The role must precede the settings that need it.
+		isLate := func(name string) bool { return privileges[name] != "" || name == "statement_timeout" }
+		names = slices.Concat(slices.DeleteFunc(slices.Clone(names), isLate), slices.DeleteFunc(names, func(name string) bool { return !isLate(name) }))
+	}
 	var pairs [][]byte
 	var scope strings.Builder
 	form := assignmentForm{settingCount: len(values), isASCII: true}
-	for _, name := range sortSettingNames(values) {
+	for _, name := range names {
 		pairs = append(pairs, []byte(name), []byte(values[name]))
 		form.isASCII = form.isASCII && isPrintableASCII(name) && isPrintableASCII(values[name])
 		// Parsing depends on neither of these, and they often differ between clients.
@@ -60,7 +85,7 @@ func NewSettings(values map[string]string) *Settings {
 		}
 	}
 	arguments := wire.AppendBinaryArguments(nil, pairs...)
-	settings := &Settings{Values: values, Scope: scope.String(), key: unique.Make(string(arguments)), arguments: arguments}
+	settings := &Settings{Values: values, privileges: privileges, Scope: scope.String(), key: unique.Make(string(arguments)), arguments: arguments}
 	if len(values) > 0 {
 		assignment, isCached := assignments.Load(form)
 		if !isCached {
@@ -69,6 +94,11 @@ func NewSettings(values map[string]string) *Settings {
 		settings.assignment = assignment.(*Statement)
 	}
 	return settings
+}
+
+// NeedsOtherRole reports that no hand-over can assign the settings, because neither the login nor the session's role may assign one of them.
+func (s *Settings) NeedsOtherRole() bool {
+	return len(s.privileges) > 0 && slices.Contains(slices.Collect(maps.Values(s.privileges)), privilegeOfOtherRole)
 }
 
 func isPrintableASCII(text string) bool {
@@ -141,9 +171,9 @@ func (f *fingerprint) isCurrent(checks *handOverChecks, settings *Settings) bool
 func (s *sessionState) RecordSettings(assignedNames []string, startup *Settings) (*Settings, error) {
 	checks := s.pool.catalog.getChecks()
 	assignedNames = slices.AppendSeq(slices.Clone(assignedNames), maps.Keys(s.settings.Values))
-	values, err := s.readSettings(s.queryOnce, "", assignedNames, checks.customNames)
+	values, privileges, err := s.readSettings(s.queryOnce, "", assignedNames, checks.customNames)
 	if pg.HasCode(err, pgerrcode.QueryCanceled) {
-		values, err = s.readSettingsWithoutTimeout(assignedNames, checks.customNames)
+		values, privileges, err = s.readSettingsWithoutTimeout(assignedNames, checks.customNames)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read session settings: %w", err)
@@ -156,7 +186,7 @@ func (s *sessionState) RecordSettings(assignedNames []string, startup *Settings)
 			return nil, fmt.Errorf("restore startup settings: %w", err)
 		}
 	}
-	s.settings, s.fingerprint = NewSettings(values), fingerprint{}
+	s.settings, s.fingerprint = newPrivilegedSettings(values, privileges), fingerprint{}
 	if checks.fingerprint != nil {
 		// Without a fingerprint, the next hand-over only returns the backend to this client.
 		rows, err := s.queryOnce(checks.fingerprint.SQL)
@@ -170,21 +200,21 @@ func (s *sessionState) RecordSettings(assignedNames []string, startup *Settings)
 }
 
 // readSettingsWithoutTimeout serves a client whose statement_timeout is too short for the query.
-func (s *sessionState) readSettingsWithoutTimeout(assignedNames, otherNames []string) (map[string]string, error) {
+func (s *sessionState) readSettingsWithoutTimeout(assignedNames, otherNames []string) (map[string]string, map[string]privilege, error) {
 	rows, err := s.Query("SHOW statement_timeout")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	values, err := s.readSettings(s.Query, "SET LOCAL statement_timeout = 0;", assignedNames, otherNames)
+	values, privileges, err := s.readSettings(s.Query, "SET LOCAL statement_timeout = 0;", assignedNames, otherNames)
 	if err == nil {
 		values["statement_timeout"] = rows[0][0]
 	}
-	return values, err
+	return values, privileges, err
 }
 
 // readSettings omits a setting that pg_settings does not list if it has its default and is not among assignedNames, or is empty and can be another client's.
 // Assigning NULL until the end of the query's transaction reveals that default.
-func (s *sessionState) readSettings(query func(sql string) ([][]string, error), prefix string, assignedNames, otherNames []string) (map[string]string, error) {
+func (s *sessionState) readSettings(query func(sql string) ([][]string, error), prefix string, assignedNames, otherNames []string) (map[string]string, map[string]privilege, error) {
 	names := slices.DeleteFunc(slices.Concat(assignedNames, otherNames), func(name string) bool {
 		return !strings.Contains(name, ".") || slices.Contains(guardSettings, name)
 	})
@@ -192,25 +222,28 @@ func (s *sessionState) readSettings(query func(sql string) ([][]string, error), 
 	names = append(slices.Compact(names), "role", "session_authorization")
 	const encodedRow = `SELECT pg_catalog.encode(pg_catalog.convert_to(pg_catalog.concat(name, '=', pg_catalog.current_setting(name)), ` + valueEncodingSQL + `), 'hex')`
 	rows, err := query(prefix + "RESET " + strings.Join(guardSettings, "; RESET ") + ";" +
-		encodedRow + `, true FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session'
+		encodedRow + `, true, ` + pg.FormatSQL(privilegeSQL, pg.Operands{"login": EncodeText(s.loginName)}) + ` FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session'
 		AND name OPERATOR(pg_catalog.<>) ALL ('{transaction_isolation, transaction_read_only, transaction_deferrable}');` +
-		encodedRow + `, pg_catalog.current_setting(name) OPERATOR(pg_catalog.<>) pg_catalog.set_config(name, NULL, true)
+		encodedRow + `, pg_catalog.current_setting(name) OPERATOR(pg_catalog.<>) pg_catalog.set_config(name, NULL, true), ''
 		FROM pg_catalog.unnest(` + EncodeTextArray(names) + `) AS name WHERE ` + isUnlistedSettingSQL)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	s.tenantAssignment = tenantAssignment{}
-	values := map[string]string{}
+	values, privileges := map[string]string{}, map[string]privilege{}
 	for _, row := range rows {
 		assignment, err := hex.DecodeString(row[0])
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		name, value, _ := strings.Cut(string(assignment), "=")
 		name = strings.ToLower(name)
 		if row[1] == "t" || slices.Contains(assignedNames, name) && (value != "" || !s.mayBeForeign(name, s.settings)) {
 			values[name] = value
 		}
+		if row[2] != "" {
+			privileges[name] = privilege(row[2])
+		}
 	}
-	return values, nil
+	return values, privileges, nil
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cellshift/cellshift/internal/router/wire"
@@ -141,15 +142,34 @@ func (c *connection) prepareNow(statement *Statement) error {
 	return err
 }
 
-// queryPrepared is queryOnce for a frequent statement, whose plan the backend keeps.
-func (c *connection) queryPrepared(statement *Statement, arguments []byte) ([][]string, error) {
-	if c.FindPrepared(statement.Name) == nil {
-		c.AppendPrepare(statement, statement.SQL, nil)
+// queryPrepared is queryOnce for a frequent statement, whose plan the idle backend keeps.
+func (s *sessionState) queryPrepared(statement *Statement, arguments []byte) ([][]string, error) {
+	steps := []*Statement{statement}
+	if strings.EqualFold(cmp.Or(s.settings.Values[isolationSetting], s.loginIsolation), "serializable") {
+		steps = []*Statement{beginStatement, statement, commitStatement}
 	}
-	c.Output = wire.AppendMessage(wire.AppendExecute(wire.AppendBind(c.Output, "", statement.Name, arguments), ""), wire.Sync)
-	rows, err := c.readUntilReady(nil)
-	if err != nil {
-		c.ForgetPrepared(statement.Name)
+	for _, step := range steps {
+		if s.FindPrepared(step.Name) == nil {
+			s.AppendPrepare(step, step.SQL, nil)
+		}
+		stepArguments := noArguments
+		if step == statement {
+			stepArguments = arguments
+		}
+		s.Output = wire.AppendExecute(wire.AppendBind(s.Output, "", step.Name, stepArguments), "")
 	}
-	return rows, err
+	s.Output = wire.AppendMessage(s.Output, wire.Sync)
+	rows, err := s.readUntilReady(nil)
+	if err == nil {
+		return rows, nil
+	}
+	for _, step := range steps {
+		s.ForgetPrepared(step.Name)
+	}
+	if IsStatementError(err) && s.Status != wire.StatusIdle {
+		if _, rollbackErr := s.Query("ROLLBACK"); rollbackErr != nil {
+			return nil, rollbackErr
+		}
+	}
+	return nil, err
 }

@@ -222,6 +222,9 @@ func ListObjectNames(sql string, hasBackslashEscapes bool) (relations, functions
 // IsFetch reports whether one statement is FETCH, whose rows have the format of their cursor only in the simple protocol.
 func IsFetch(sql string) bool { return (&lexer{sql: sql}).readToken().isWord("fetch") }
 
+// IsExplain reports whether one statement is EXPLAIN.
+func IsExplain(sql string) bool { return (&lexer{sql: sql}).readToken().isWord("explain") }
+
 // ListCalledFunctions returns the names of the functions that one statement calls when it runs.
 func ListCalledFunctions(sql string, hasBackslashEscapes bool) (functions []string) {
 	switch first := (&lexer{sql: sql}).readToken(); {

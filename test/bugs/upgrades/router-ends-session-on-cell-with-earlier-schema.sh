@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # cell-1 is restored from a dump of release 54ffe4b, and a lock delays the upgrade of its schema. A current router reaches it meanwhile.
-# Expected: each read succeeds, or gets a retryable error.
+# Expected: each read succeeds, or gets a retryable error. psql prints no SQLSTATE for a failed login.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../support/sessions_and_nodes.bash"
 . "$(dirname "$0")/../support/earlier_release.bash"
@@ -17,6 +17,6 @@ run_in_session installation "SELECT pg_advisory_lock(hashtextextended('cellshift
 restart_processes
 for _ in 1 2 3 4; do
   result=$(try_sql "$(get_router_dsn 1)" "SELECT count(*) FROM proj WHERE org = 1" | head -1)
-  if [[ $result =~ ^[0-9]+$ ]]; then expect_equal "row count" 2 "$result"; else expect_match "result of a read" '57P03|40001' "$result"; fi
+  if [[ $result =~ ^[0-9]+$ ]]; then expect_equal "row count" 2 "$result"; else expect_match "result of a read" '57P03|40001|was unavailable .* upgraded the schema' "$result"; fi
 done
 finish_case
