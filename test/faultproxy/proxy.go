@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -44,6 +45,8 @@ type link struct {
 	serverName     string
 	getClientName  func() string
 	client, server net.Conn
+	// isHalfOpen discards every byte, and the end of each stream.
+	isHalfOpen atomic.Bool
 }
 
 // NewNetwork returns a network without proxies. listPIDs returns the running processes
@@ -108,13 +111,20 @@ func (n *Network) serveConnection(client net.Conn, serverName, serverAddress str
 }
 
 func (n *Network) forward(connection *link, destination net.Conn, source io.Reader, isFromClient bool) {
-	defer func() { _ = destination.Close() }()
+	defer func() {
+		if !connection.isHalfOpen.Load() {
+			_ = destination.Close()
+		}
+	}()
 	delayed := n.addDelay(connection, source, isFromClient)
 	defer func() { _ = delayed.Close() }()
 	buffer := make([]byte, bufferSize)
 	for {
 		byteCount, readErr := delayed.Read(buffer)
 		n.waitUntilUnblocked(connection, isFromClient)
+		if connection.isHalfOpen.Load() {
+			byteCount = 0
+		}
 		if _, err := destination.Write(buffer[:byteCount]); err != nil || readErr != nil {
 			return
 		}
@@ -171,6 +181,17 @@ func (n *Network) Heal() {
 // ResetConnections closes every connection to one of serverNames. Held bytes are lost.
 func (n *Network) ResetConnections(serverNames []string) {
 	n.closeLinks(func(connection *link) bool { return slices.Contains(serverNames, connection.serverName) })
+}
+
+// ForgetConnections makes every open connection to one of serverNames half-open, as a firewall that has lost its state does. New ones work.
+func (n *Network) ForgetConnections(serverNames []string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for connection := range n.links {
+		if slices.Contains(serverNames, connection.serverName) {
+			connection.isHalfOpen.Store(true)
+		}
+	}
 }
 
 func (n *Network) closeLinks(isSelected func(*link) bool) {
