@@ -84,14 +84,6 @@ func (t Tenant) addCopyAudit(cell string) {
 	t.CopyAudits = append(t.CopyAudits, &cellshiftv1.CopyAudit{Cell: cell, Epoch: t.Epoch, State: auditRunning, Request: 1})
 }
 
-// restoreCopyAudit follows a rollback. The commit has removed the audit of the target's old copy, which may have had no result yet.
-func (t Tenant) restoreCopyAudit() {
-	if target := t.Job.GetTarget(); slices.Contains(t.RetainedCells, target) {
-		t.addCopyAudit(target)
-		t.findCopyAudit(target).HasLogGap = true // The new epoch has no baseline.
-	}
-}
-
 // startReverseJob replaces the job with one that replicates to cell.
 func (t Tenant) startReverseJob(cell string, duration time.Duration) {
 	t.createJob(authorityv1.JobKind_JOB_KIND_REVERSE, cell)
@@ -167,7 +159,11 @@ func (t Tenant) isUnauditedCopy(cell string) bool {
 
 // RemoveObsoleteCopyAudit follows a restore of the authority. It forgets the audit of cell if a later move has written that copy, whose fence has epoch.
 func (t Tenant) RemoveObsoleteCopyAudit(cell string, epoch int64) {
-	if t.findCopyAudit(cell).GetEpoch() < epoch {
+	audit := t.findCopyAudit(cell)
+	if audit == t.getLatestCopyAudit() && epoch <= t.Epoch {
+		return // After a rollback, its reverse job has the route's epoch.
+	}
+	if audit.GetEpoch() < epoch {
 		t.removeCopyAudit(cell)
 	}
 }
@@ -190,8 +186,8 @@ func (t Tenant) OutdateCopyAudits(cause string) {
 
 // getLatestCopyAudit returns the audit of the previous owner's copy, or nil if that copy is gone.
 func (t Tenant) getLatestCopyAudit() *cellshiftv1.CopyAudit {
-	for _, audit := range t.CopyAudits {
-		if audit.GetEpoch() == t.Epoch && slices.Contains(t.RetainedCells, audit.GetCell()) {
+	for _, audit := range slices.Backward(t.CopyAudits) {
+		if audit.GetEpoch() >= t.getArrivalEpoch() && slices.Contains(t.RetainedCells, audit.GetCell()) {
 			return audit
 		}
 	}
@@ -308,7 +304,7 @@ func (t Tenant) resumeCopyAuditOfTarget() {
 	target := t.Job.GetTarget()
 	t.addInterruptedCopyAuditOf(target)
 	if t.isUnauditedCopy(target) { // Another copy has the latest audit, so this one gets an earlier epoch.
-		t.CopyAudits = append(t.CopyAudits, &cellshiftv1.CopyAudit{Cell: target, Epoch: t.Epoch - 1, State: auditInterrupted})
+		t.CopyAudits = append(t.CopyAudits, &cellshiftv1.CopyAudit{Cell: target, Epoch: t.getArrivalEpoch() - 1, State: auditInterrupted})
 	}
 	if audit := t.findCopyAudit(target); audit.GetState() == auditInterrupted && slices.Contains(t.RetainedCells, target) {
 		audit.HasLogGap = true

@@ -71,6 +71,7 @@ func (t Tenant) DecideCutover(lease *cellshiftv1.JobLease, attempt int64, commit
 	}
 	t.Cutover.Decision = authorityv1.Decision_DECISION_COMMIT
 	t.Cutover.WasTargetRetained = slices.Contains(t.RetainedCells, t.Job.GetTarget())
+	t.Cutover.CopyRecords = t.saveCopyRecords(t.Job.GetTarget())
 	t.RetainedCells = append(SetMembership(t.RetainedCells, t.Cell, false), t.Cell)
 	t.FormerCells = SetMembership(t.FormerCells, t.Cell, true)
 	t.setOwner(t.Job.GetTarget(), t.Epoch+1, attempt)
@@ -88,19 +89,6 @@ func (t Tenant) AbortCutover(attempt int64) {
 	if cutover := t.Cutover; cutover != nil && cutover.GetAttempt() == attempt && cutover.GetDecision() == authorityv1.Decision_DECISION_UNSPECIFIED {
 		cutover.Decision, t.AbortedAttempt = authorityv1.Decision_DECISION_ABORT, attempt
 	}
-}
-
-// RollBackCutover routes the tenant back to the source, at a new epoch. The target must have shown that
-// it can never activate attempt. It does nothing unless attempt is committed and not completed.
-func (t Tenant) RollBackCutover(attempt int64) {
-	cutover := t.Cutover
-	if cutover.GetAttempt() != attempt || cutover.GetDecision() != authorityv1.Decision_DECISION_COMMIT {
-		return
-	}
-	t.setOwner(t.Job.GetSource(), t.Epoch+1, 0)
-	cutover.Decision, t.AbortedAttempt, t.RolledBackAttempt = authorityv1.Decision_DECISION_ROLLBACK, attempt, attempt
-	t.RetainedCells = SetMembership(t.RetainedCells, t.Job.GetTarget(), cutover.GetWasTargetRetained())
-	t.restoreCopyAudit()
 }
 
 // Completion describes how an attempt ended.

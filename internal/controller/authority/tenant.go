@@ -258,7 +258,7 @@ func (t Tenant) setOwner(cell string, epoch, attempt int64) {
 
 // forgetCopy removes every record of rows on cell that are not the owner's.
 func (t Tenant) forgetCopy(cell string) {
-	for _, cells := range []*[]string{&t.RetainedCells, &t.AbandonedCells, &t.PartialCells, &t.DuplicateCells, &t.FormerCells} {
+	for _, cells := range listCopyLists(t.Tenant) {
 		*cells = SetMembership(*cells, cell, false)
 	}
 	t.removeCopyAudit(cell)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 )
@@ -52,12 +53,29 @@ const (
 // ListPreservedKeys reads, from an old copy's cell, the keys that have differed since the flip to epoch.
 func ListPreservedKeys(ctx context.Context, querier pg.Querier, tenant domain.TenantKey, epoch domain.Epoch) ([]PreservedKey, error) {
 	rows, _ := querier.Query(ctx, "SELECT "+preservedKeySQL+` FROM cellshift.copy_audit_difference
-		WHERE tenant = $1 AND epoch = $2 AND key IS NOT NULL ORDER BY restore_state, relation, key`, tenant, epoch) // CollectRows reports the error.
+		WHERE tenant = $1 AND epoch >= $2 AND key IS NOT NULL ORDER BY restore_state, relation, key`, tenant, epoch) // CollectRows reports the error.
 	keys, err := pgx.CollectRows(rows, pgx.RowToStructByPos[PreservedKey])
 	if err != nil {
 		return nil, fmt.Errorf("read cellshift.copy_audit_difference: %w", err)
 	}
 	return keys, nil
+}
+
+// AdvanceRecords gives the records since the flip to auditEpoch the epoch of applier's lease, which a rollback has raised.
+func AdvanceRecords(ctx context.Context, applier *transfer.Applier, auditEpoch domain.Epoch) error {
+	if auditEpoch >= applier.Lease.Epoch {
+		return nil
+	}
+	return applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, `UPDATE cellshift.copy_audit_difference stored SET epoch = $3 WHERE tenant = $1 AND epoch >= $2 AND epoch < $3
+			AND NOT EXISTS (SELECT FROM cellshift.copy_audit_difference later
+				WHERE later.tenant = $1 AND later.epoch > stored.epoch AND later.relation = stored.relation AND later.key_digest = stored.key_digest)`,
+			applier.Lease.Tenant, auditEpoch, applier.Lease.Epoch)
+		if err != nil {
+			return fmt.Errorf("advance cellshift.copy_audit_difference to epoch %d: %w", applier.Lease.Epoch, err)
+		}
+		return nil
+	})
 }
 
 // isSelectedBy reports whether the key is unconfirmed, and selector is its ID, its table or ConfirmAll.

@@ -15,6 +15,7 @@ import (
 	"github.com/cellshift/cellshift/internal/data/chunk"
 	"github.com/cellshift/cellshift/internal/data/transfer"
 	"github.com/cellshift/cellshift/internal/data/verify"
+	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/mover/cells"
 	"github.com/cellshift/cellshift/internal/mover/cleanup"
 	"github.com/cellshift/cellshift/internal/mover/copyaudit"
@@ -61,6 +62,11 @@ func (auditor *auditor) getAuditBaseline(owner, oldCopy *cells.Endpoint, checkpo
 // asynchronous failover, it fails until a new audit is assigned. It then stores the rows that differ, since the
 // audit needs rounds, and those replace every row whose key or unique value the owner has written.
 func (auditor *auditor) protectOldCopy(ctx context.Context) error {
+	if audit := auditor.specification.GetCopyAudit(); audit != nil {
+		if err := copyaudit.AdvanceRecords(ctx, auditor.applier, domain.Epoch(audit.GetEpoch())); err != nil {
+			return err
+		}
+	}
 	checkpointID, err := checkpoint.FindLostCheckpoint(ctx, auditor.source.Control, auditor.target.Control, auditor.Lease.Tenant)
 	if err != nil || checkpointID == "" {
 		return err

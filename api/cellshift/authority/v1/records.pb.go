@@ -889,7 +889,9 @@ type Cutover struct {
 	// The target was one of Tenant.retained_cells before the commit.
 	WasTargetRetained bool `protobuf:"varint,4,opt,name=was_target_retained,json=wasTargetRetained,proto3" json:"was_target_retained,omitempty"`
 	// PrepareCutoverRequest.pause_timeout.
-	PauseTimeout  *durationpb.Duration `protobuf:"bytes,5,opt,name=pause_timeout,json=pauseTimeout,proto3" json:"pause_timeout,omitempty"`
+	PauseTimeout *durationpb.Duration `protobuf:"bytes,5,opt,name=pause_timeout,json=pauseTimeout,proto3" json:"pause_timeout,omitempty"`
+	// The tenant's lists of cells and the target's copy audit before the commit, for a rollback. Absent after an earlier release's commit.
+	CopyRecords   *Tenant `protobuf:"bytes,6,opt,name=copy_records,json=copyRecords,proto3" json:"copy_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +957,13 @@ func (x *Cutover) GetWasTargetRetained() bool {
 func (x *Cutover) GetPauseTimeout() *durationpb.Duration {
 	if x != nil {
 		return x.PauseTimeout
+	}
+	return nil
+}
+
+func (x *Cutover) GetCopyRecords() *Tenant {
+	if x != nil {
+		return x.CopyRecords
 	}
 	return nil
 }
@@ -2340,13 +2349,14 @@ const file_cellshift_authority_v1_records_proto_rawDesc = "" +
 	"\rcache_warming\x182 \x01(\v2\x1a.cellshift.v1.CacheWarmingR\fcacheWarming\x121\n" +
 	"\x15target_peak_wal_bytes\x18G \x01(\x03R\x12targetPeakWalBytes\x12!\n" +
 	"\fis_isolating\x18H \x01(\bR\visIsolating\x12!\n" +
-	"\fchecks_roles\x18I \x01(\bR\vchecksRoles\"\xeb\x01\n" +
+	"\fchecks_roles\x18I \x01(\bR\vchecksRoles\"\xae\x02\n" +
 	"\aCutover\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x03R\aattempt\x12<\n" +
 	"\bdecision\x18\x02 \x01(\x0e2 .cellshift.authority.v1.DecisionR\bdecision\x12\x18\n" +
 	"\areverse\x18\x03 \x01(\bR\areverse\x12.\n" +
 	"\x13was_target_retained\x18\x04 \x01(\bR\x11wasTargetRetained\x12>\n" +
-	"\rpause_timeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"\x9c\x02\n" +
+	"\rpause_timeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\x12A\n" +
+	"\fcopy_records\x18\x06 \x01(\v2\x1e.cellshift.authority.v1.TenantR\vcopyRecords\"\x9c\x02\n" +
 	"\x04Cell\x12\x10\n" +
 	"\x03dsn\x18\x01 \x01(\tR\x03dsn\x123\n" +
 	"\aaddress\x18\x02 \x01(\v2\x19.cellshift.v1.CellAddressR\aaddress\x127\n" +
@@ -2582,47 +2592,48 @@ var file_cellshift_authority_v1_records_proto_depIdxs = []int32{
 	41, // 10: cellshift.authority.v1.Job.cache_warming:type_name -> cellshift.v1.CacheWarming
 	1,  // 11: cellshift.authority.v1.Cutover.decision:type_name -> cellshift.authority.v1.Decision
 	42, // 12: cellshift.authority.v1.Cutover.pause_timeout:type_name -> google.protobuf.Duration
-	43, // 13: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
-	2,  // 14: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
-	38, // 15: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
-	7,  // 16: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
-	44, // 17: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
-	45, // 18: cellshift.authority.v1.Mover.connectivity:type_name -> cellshift.v1.CellConnectivity
-	46, // 19: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
-	29, // 20: cellshift.authority.v1.CellShares.routers:type_name -> cellshift.authority.v1.CellShares.RoutersEntry
-	47, // 21: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
-	48, // 22: cellshift.authority.v1.ProcessReport.processes:type_name -> cellshift.v1.Process
-	49, // 23: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
-	50, // 24: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
-	7,  // 25: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
-	51, // 26: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
-	52, // 27: cellshift.authority.v1.CellStatus.connections:type_name -> cellshift.v1.CellConnections
-	30, // 28: cellshift.authority.v1.CellStatus.unguarded_writes:type_name -> cellshift.authority.v1.CellStatus.UnguardedWritesEntry
-	53, // 29: cellshift.authority.v1.CellStatus.global_tables:type_name -> cellshift.v1.GlobalTablesStatus
-	38, // 30: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
-	31, // 31: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
-	39, // 32: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
-	38, // 33: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
-	32, // 34: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
-	33, // 35: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
-	11, // 36: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
-	11, // 37: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
-	54, // 38: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
-	34, // 39: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
-	35, // 40: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
-	55, // 41: cellshift.authority.v1.Backup.type_overrides:type_name -> cellshift.v1.TypeOverrides
-	16, // 42: cellshift.authority.v1.CellShares.RoutersEntry.value:type_name -> cellshift.authority.v1.RouterShare
-	24, // 43: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
-	23, // 44: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
-	4,  // 45: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
-	10, // 46: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
-	56, // 47: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
-	36, // 48: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	4,  // 13: cellshift.authority.v1.Cutover.copy_records:type_name -> cellshift.authority.v1.Tenant
+	43, // 14: cellshift.authority.v1.Cell.address:type_name -> cellshift.v1.CellAddress
+	2,  // 15: cellshift.authority.v1.Cell.state:type_name -> cellshift.authority.v1.CellState
+	38, // 16: cellshift.authority.v1.Migration.start_time:type_name -> google.protobuf.Timestamp
+	7,  // 17: cellshift.authority.v1.Mover.id:type_name -> cellshift.authority.v1.MoverId
+	44, // 18: cellshift.authority.v1.Mover.progress:type_name -> cellshift.v1.Progress
+	45, // 19: cellshift.authority.v1.Mover.connectivity:type_name -> cellshift.v1.CellConnectivity
+	46, // 20: cellshift.authority.v1.Router.results:type_name -> cellshift.v1.LoginResult
+	29, // 21: cellshift.authority.v1.CellShares.routers:type_name -> cellshift.authority.v1.CellShares.RoutersEntry
+	47, // 22: cellshift.authority.v1.LatencyReport.cells:type_name -> cellshift.v1.CellLatency
+	48, // 23: cellshift.authority.v1.ProcessReport.processes:type_name -> cellshift.v1.Process
+	49, // 24: cellshift.authority.v1.TableProgressList.tables:type_name -> cellshift.v1.TableProgress
+	50, // 25: cellshift.authority.v1.PlanJob.on_collision:type_name -> cellshift.v1.CollisionPolicy
+	7,  // 26: cellshift.authority.v1.PlanJob.mover:type_name -> cellshift.authority.v1.MoverId
+	51, // 27: cellshift.authority.v1.PlanJob.plan:type_name -> cellshift.v1.Plan
+	52, // 28: cellshift.authority.v1.CellStatus.connections:type_name -> cellshift.v1.CellConnections
+	30, // 29: cellshift.authority.v1.CellStatus.unguarded_writes:type_name -> cellshift.authority.v1.CellStatus.UnguardedWritesEntry
+	53, // 30: cellshift.authority.v1.CellStatus.global_tables:type_name -> cellshift.v1.GlobalTablesStatus
+	38, // 31: cellshift.authority.v1.UnguardedWrite.time:type_name -> google.protobuf.Timestamp
+	31, // 32: cellshift.authority.v1.FleetStatus.cells:type_name -> cellshift.authority.v1.FleetStatus.CellsEntry
+	39, // 33: cellshift.authority.v1.PhaseEvent.phase:type_name -> cellshift.v1.Phase
+	38, // 34: cellshift.authority.v1.PhaseEvent.time:type_name -> google.protobuf.Timestamp
+	32, // 35: cellshift.authority.v1.Backup.tenants:type_name -> cellshift.authority.v1.Backup.TenantsEntry
+	33, // 36: cellshift.authority.v1.Backup.cells:type_name -> cellshift.authority.v1.Backup.CellsEntry
+	11, // 37: cellshift.authority.v1.Backup.tenancy:type_name -> cellshift.authority.v1.Document
+	11, // 38: cellshift.authority.v1.Backup.ledger:type_name -> cellshift.authority.v1.Document
+	54, // 39: cellshift.authority.v1.Backup.settings:type_name -> cellshift.v1.Settings
+	34, // 40: cellshift.authority.v1.Backup.audit_events:type_name -> cellshift.authority.v1.Backup.AuditEventsEntry
+	35, // 41: cellshift.authority.v1.Backup.earlier_moves:type_name -> cellshift.authority.v1.Backup.EarlierMovesEntry
+	55, // 42: cellshift.authority.v1.Backup.type_overrides:type_name -> cellshift.v1.TypeOverrides
+	16, // 43: cellshift.authority.v1.CellShares.RoutersEntry.value:type_name -> cellshift.authority.v1.RouterShare
+	24, // 44: cellshift.authority.v1.CellStatus.UnguardedWritesEntry.value:type_name -> cellshift.authority.v1.UnguardedWrite
+	23, // 45: cellshift.authority.v1.FleetStatus.CellsEntry.value:type_name -> cellshift.authority.v1.CellStatus
+	4,  // 46: cellshift.authority.v1.Backup.TenantsEntry.value:type_name -> cellshift.authority.v1.Tenant
+	10, // 47: cellshift.authority.v1.Backup.CellsEntry.value:type_name -> cellshift.authority.v1.Cell
+	56, // 48: cellshift.authority.v1.Backup.AuditEventsEntry.value:type_name -> cellshift.v1.AuditEvent
+	36, // 49: cellshift.authority.v1.Backup.EarlierMovesEntry.value:type_name -> cellshift.v1.Move
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_cellshift_authority_v1_records_proto_init() }
