@@ -37,10 +37,18 @@ const (
 type diskState struct {
 	FormatVersion int              `json:"format_version"`
 	Name          string           `json:"name"`
+	AuthorityID   authorityID      `json:"authority_id"`
 	Watermarks    map[string]int64 `json:"watermarks"`
 	// PeerURLs holds the latest membership by name, which supersedes the --peers flag.
 	PeerURLs map[string]string `json:"peer_urls"`
 	IsOld    bool              `json:"is_old,omitempty"`
+}
+
+// setAuthorityID forgets the watermarks of another authority.
+func (state *diskState) setAuthorityID(id authorityID) {
+	if state.AuthorityID != id {
+		state.AuthorityID, state.Watermarks = id, map[string]int64{}
+	}
 }
 
 type disk struct {
@@ -61,10 +69,13 @@ func openDisk(directory, name string) (*disk, error) {
 		return nil, fmt.Errorf("lock data directory %s, which another controller may be using: %w", directory, err)
 	}
 	d := &disk{directory: directory, lock: lock}
-	d.state = diskState{FormatVersion: authority.FormatVersion, Name: name, Watermarks: map[string]int64{}}
+	d.state = diskState{FormatVersion: authority.FormatVersion, Name: name, AuthorityID: earlierAuthorityID, Watermarks: map[string]int64{}}
 	content, err := os.ReadFile(filepath.Join(directory, stateFileName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		if !d.hasData() {
+			d.state.AuthorityID = noAuthorityID
+		}
 		return d, nil
 	case err == nil:
 		err = json.Unmarshal(content, &d.state)
@@ -133,8 +144,8 @@ func (d *disk) markOld() error {
 	return d.updateState(func(state *diskState) { state.IsOld = true })
 }
 
-// discardData sets etcd's data aside, and continues the watermark from the greatest one that a peer knows.
-func (d *disk) discardData(watermark int64) error {
+// discardData sets etcd's data aside, and continues the watermark from the greatest one that a peer in the authority with id knows.
+func (d *disk) discardData(id authorityID, watermark int64) error {
 	source, target := filepath.Join(d.directory, etcdDirectoryName), filepath.Join(d.directory, discardedDirectoryName)
 	if fileutil.Exist(source) {
 		if err := errors.Join(os.RemoveAll(target), os.Rename(source, target), d.syncDirectory()); err != nil {
@@ -143,12 +154,17 @@ func (d *disk) discardData(watermark int64) error {
 	}
 	return d.updateState(func(state *diskState) {
 		state.IsOld = false
+		state.setAuthorityID(id)
 		state.Watermarks[state.Name] = max(state.Watermarks[state.Name], watermark)
 	})
 }
 
 func (m *Member) maintainWatermarks(ctx context.Context, store *authority.Store) {
 	for authority.Sleep(ctx, watermarkInterval) {
+		if m.isSecondAuthority(store) {
+			m.etcd.Server.Stop()
+			return
+		}
 		if err := m.advanceWatermark(ctx, store); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot advance the disk's watermark", "error", err)
 		}

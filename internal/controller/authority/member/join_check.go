@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,15 +18,23 @@ import (
 
 // waitUntilJoined blocks until it is safe to start etcd.
 func (m *Member) waitUntilJoined(ctx context.Context) (clusterPlan, error) {
-	stop, err := m.serveWhileWaiting()
+	callers := &callerSet{callTimes: map[string]time.Time{}}
+	stop, err := m.serveWhileWaiting(callers)
 	if err != nil {
 		return clusterPlan{}, err
 	}
 	defer stop()
+	listedURLs := m.getPeerURLs()
+	if len(listedURLs) == 0 && !m.waitForCallers(ctx) {
+		return clusterPlan{}, ctx.Err()
+	}
 	for logTime := time.Now(); ; {
-		peerURLs := m.getPeerURLs()
+		peerURLs := listedURLs
+		if len(peerURLs) == 0 {
+			peerURLs = callers.listURLs()
+		}
 		reports, peerErrors := m.queryPeers(ctx, peerURLs)
-		plan, err := m.tryJoin(ctx, reports, len(peerURLs))
+		plan, err := m.tryJoin(ctx, reports, len(listedURLs), len(peerURLs))
 		if err == nil {
 			return plan, nil
 		}
@@ -39,32 +48,40 @@ func (m *Member) waitUntilJoined(ctx context.Context) (clusterPlan, error) {
 	}
 }
 
-func (m *Member) tryJoin(ctx context.Context, reports []*peerReport, peerCount int) (clusterPlan, error) {
-	var knownWatermark int64
-	var readyPeers []*peerReport
-	for _, report := range reports {
-		knownWatermark = max(knownWatermark, report.Watermarks[m.config.Name])
-		if report.IsReady {
-			readyPeers = append(readyPeers, report)
-		}
-	}
+// tryJoin takes the reports of peerCount peers, of which the flags or the disk name listedCount.
+func (m *Member) tryJoin(ctx context.Context, reports []*peerReport, listedCount, peerCount int) (clusterPlan, error) {
 	state, hasData := m.disk.getState(), m.disk.hasData()
 	configured := clusterPlan{peers: m.config.Peers.String()}
-	if hasData && !state.IsOld && state.Watermarks[m.config.Name] >= knownWatermark {
+	serving := selectServingAuthority(reports)
+	isForeign := len(serving) > 0 && serving[0].AuthorityID != state.AuthorityID
+	// Data is discarded only for a majority of the members. One that has founded an authority by itself must not take the others along.
+	isOutvoted := isForeign && len(serving) > (peerCount+1)/2
+	confirming := slices.DeleteFunc(slices.Clone(reports), func(report *peerReport) bool { return report.HasData && report.AuthorityID != state.AuthorityID })
+	isCurrent := hasData && !state.IsOld && state.Watermarks[m.config.Name] >= m.getKnownWatermark(selectReports(reports, state.AuthorityID))
+	if isCurrent && (!isOutvoted || listedCount == 0) {
 		// Without this many peers the member could not form a quorum anyway.
-		if required := (peerCount + 1) / 2; len(reports) < required {
-			return configured, fmt.Errorf("%d peers have answered, and %d must confirm that the disk is current", len(reports), required)
+		if required := (listedCount + 1) / 2; len(confirming) < required {
+			return configured, fmt.Errorf("%d peers have answered for this disk's authority, and %d must confirm that the disk is current", len(confirming), required)
 		}
 		return configured, nil
 	}
-	if !hasData && len(state.PeerURLs) == 0 && knownWatermark == 0 && m.isFirstStart(reports, peerCount) {
-		return configured, nil
+	if !hasData && len(state.PeerURLs) == 0 && m.getKnownWatermark(reports) == 0 && m.isFirstStart(reports, peerCount) {
+		return configured, m.agreeOnAuthorityID(reports)
 	}
-	if len(readyPeers) == 0 {
+	if len(serving) == 0 || hasData && isForeign && !isOutvoted {
 		return configured, errors.New("the disk is empty or old: a new cluster needs every peer, and an existing one a quorum of the others")
 	}
-	slog.Warn("the disk is empty or old: joining as a learner", "watermark", state.Watermarks[m.config.Name], "known_watermark", knownWatermark)
-	return m.rejoinCluster(ctx, readyPeers, knownWatermark)
+	slog.Warn("the disk is empty or old: joining as a learner", "watermark", state.Watermarks[m.config.Name], "known_watermark", m.getKnownWatermark(serving),
+		"authority", state.AuthorityID, "peers_authority", serving[0].AuthorityID)
+	return m.rejoinCluster(ctx, serving)
+}
+
+// getKnownWatermark returns the greatest watermark of this member in reports.
+func (m *Member) getKnownWatermark(reports []*peerReport) (watermark int64) {
+	for _, report := range reports {
+		watermark = max(watermark, report.Watermarks[m.config.Name])
+	}
+	return watermark
 }
 
 // isFirstStart reports whether this member is a founding member that has certainly never voted.
@@ -84,10 +101,12 @@ func (m *Member) isFirstStart(reports []*peerReport, peerCount int) bool {
 }
 
 // rejoinCluster replaces this member's entry with a learner. Each step can be repeated after a crash.
-func (m *Member) rejoinCluster(ctx context.Context, readyPeers []*peerReport, knownWatermark int64) (clusterPlan, error) {
+func (m *Member) rejoinCluster(ctx context.Context, peers []*peerReport) (clusterPlan, error) {
 	config := apiclient.Config{Token: m.config.Token, TLS: m.config.TLS}
-	for _, peer := range readyPeers {
-		config.Endpoints = append(config.Endpoints, peer.apiURL)
+	for _, peer := range peers {
+		if peer.IsReady {
+			config.Endpoints = append(config.Endpoints, peer.apiURL)
+		}
 	}
 	client, err := apiclient.New(config)
 	if err != nil {
@@ -110,5 +129,5 @@ func (m *Member) rejoinCluster(ctx context.Context, readyPeers []*peerReport, kn
 		return clusterPlan{}, fmt.Errorf("add the learner: %w", err)
 	}
 	failpoint.Reach("controller/after-member-add")
-	return clusterPlan{peers: added.GetPeers(), isExisting: true}, m.disk.discardData(knownWatermark)
+	return clusterPlan{peers: added.GetPeers(), isExisting: true}, m.disk.discardData(peers[0].AuthorityID, m.getKnownWatermark(peers))
 }

@@ -10,7 +10,7 @@ import (
 // slogCore is a zapcore.Core that writes to the default slog logger.
 type slogCore struct {
 	zapcore.LevelEnabler
-	onPanic func(message string)
+	onMessage func(message string)
 }
 
 func (c *slogCore) With([]zapcore.Field) zapcore.Core { return c }
@@ -37,8 +37,6 @@ func (c *slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 		}
 	}
 	slog.Log(context.Background(), level, "etcd", "message", entry.Message, "error", cause)
-	if entry.Level == zapcore.PanicLevel {
-		c.onPanic(entry.Message)
-	}
+	c.onMessage(entry.Message)
 	return nil
 }

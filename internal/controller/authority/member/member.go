@@ -4,7 +4,7 @@
 // is empty or old breaks that assumption, and can elect a leader that lacks committed
 // writes. So before etcd starts, Start asks the peers what they know about this member.
 // If they know more than its disk does, it leaves the cluster and joins again under a new ID, as
-// a learner, which neither votes nor answers until it has caught up.
+// a learner, which neither votes nor answers until it has caught up. It does the same if its disk is from another authority.
 package member
 
 import (
@@ -71,6 +71,8 @@ type Member struct {
 	workers    sync.WaitGroup
 	cancel     context.CancelFunc
 	isClosing  atomic.Bool
+	// hasForeignCaller is set when etcd has refused a member of another authority.
+	hasForeignCaller atomic.Bool
 }
 
 // New locks the data directory and reads the member's state from it.
@@ -194,7 +196,7 @@ func (m *Member) getEtcdConfig(cluster clusterPlan) *embed.Config {
 	// etcd has no client listener. Its client URL tells the peers where the controller's API is.
 	config.ListenClientUrls = nil
 	config.AdvertiseClientUrls = types.MustNewURLs([]string{m.config.APIURL})
-	config.InitialCluster, config.InitialClusterToken = cluster.peers, "cellshift"
+	config.InitialCluster, config.InitialClusterToken = cluster.peers, string(m.disk.getState().AuthorityID)
 	if cluster.isExisting {
 		config.ClusterState = embed.ClusterStateFlagExisting
 	}
@@ -214,7 +216,10 @@ func (m *Member) newLogger() *zap.Logger {
 	isEnabled := zap.LevelEnablerFunc(func(level zapcore.Level) bool {
 		return level > zapcore.ErrorLevel || (level >= zapcore.WarnLevel && !m.isClosing.Load())
 	})
-	return zap.New(&slogCore{LevelEnabler: isEnabled, onPanic: func(message string) {
+	return zap.New(&slogCore{LevelEnabler: isEnabled, onMessage: func(message string) {
+		if message == clusterMismatchMessage {
+			m.hasForeignCaller.Store(true)
+		}
 		// Raft has found that the leader remembers an acknowledgment that this disk does not.
 		if strings.Contains(message, "Was the raft log corrupted, truncated, or lost") {
 			slog.Error("the disk is old: the next start joins the cluster again", "error", m.disk.markOld())

@@ -19,39 +19,41 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 )
 
-// StatePath is where a controller's API serves Member.ServeHTTP. It reveals only counters, and needs no token.
+// StatePath is where a controller's API serves Member.ServeHTTP. It reveals only an ID and counters, and needs no token.
 const StatePath = "/member-state"
 
 const (
 	peerTimeout = time.Second
 	// membersPath is where etcd lists its members on the peer listener.
-	membersPath = "/members"
+	membersPath     = "/members"
+	clusterIDHeader = "X-Etcd-Cluster-ID"
 )
 
 // peerState is what a controller tells a peer that is starting.
 type peerState struct {
-	HasData    bool             `json:"has_data"`
-	IsReady    bool             `json:"is_ready"`
-	Watermarks map[string]int64 `json:"watermarks"`
+	AuthorityID authorityID      `json:"authority_id"`
+	HasData     bool             `json:"has_data"`
+	IsReady     bool             `json:"is_ready"`
+	Watermarks  map[string]int64 `json:"watermarks"`
 }
 
 // peerReport is the answer of one peer.
 type peerReport struct {
 	peerState
 	// members is the peer's view of the cluster, or nil if its etcd is not running.
-	members []*membership.Member
-	apiURL  string
+	members         []*membership.Member
+	peerURL, apiURL string
 }
 
 // ServeHTTP answers a peer that is starting.
 func (m *Member) ServeHTTP(response http.ResponseWriter, _ *http.Request) {
 	store := m.store.Load()
-	state := peerState{HasData: m.disk.hasData(), IsReady: store != nil && store.IsAvailable(), Watermarks: m.getWatermarks()}
+	state := peerState{AuthorityID: m.disk.getState().AuthorityID, HasData: m.disk.hasData(), IsReady: store != nil && store.IsAvailable(), Watermarks: m.getWatermarks()}
 	_ = json.NewEncoder(response).Encode(state) // Fails only if the peer has disconnected.
 }
 
 // serveWhileWaiting answers on the peer listener until etcd takes it over. Raft sees a member that is down.
-func (m *Member) serveWhileWaiting() (stop func(), err error) {
+func (m *Member) serveWhileWaiting(callers *callerSet) (stop func(), err error) {
 	tlsInfo := m.config.getTLSInfo()
 	// The refused peer sees only a closed connection, so this log has the cause.
 	tlsInfo.HandshakeFailure = func(conn *tls.Conn, err error) {
@@ -65,6 +67,7 @@ func (m *Member) serveWhileWaiting() (stop func(), err error) {
 	}
 	server := &http.Server{ReadHeaderTimeout: peerTimeout, ErrorLog: log.New(io.Discard, "", 0)}
 	server.Handler = http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		callers.recordCall(request)
 		response.WriteHeader(http.StatusServiceUnavailable)
 		if request.URL.Path == membersPath {
 			m.ServeHTTP(response, request)
@@ -113,11 +116,11 @@ func (m *Member) queryPeers(ctx context.Context, peerURLs []string) ([]*peerRepo
 }
 
 func (m *Member) queryPeer(ctx context.Context, peerURL string) (*peerReport, error) {
-	status, body, err := m.fetchFromPeer(ctx, peerURL+membersPath)
+	status, header, body, err := m.fetchFromPeer(ctx, peerURL+membersPath)
 	if err != nil {
 		return nil, err
 	}
-	report := &peerReport{}
+	report := &peerReport{peerURL: peerURL, peerState: peerState{AuthorityID: earlierAuthorityID}} // An earlier release reports no ID.
 	if status == http.StatusServiceUnavailable {
 		return report, json.Unmarshal(body, &report.peerState)
 	}
@@ -130,27 +133,30 @@ func (m *Member) queryPeer(ctx context.Context, peerURL string) (*peerReport, er
 	}
 	if len(peer.ClientURLs) == 0 {
 		report.HasData = true // It has started for the first time, and has had no quorum yet.
+		if report.AuthorityID = m.disk.getState().AuthorityID; header.Get(clusterIDHeader) != m.getFoundingClusterID(report.AuthorityID) {
+			report.AuthorityID = noAuthorityID
+		}
 		return report, nil
 	}
 	report.apiURL = peer.ClientURLs[0]
-	_, body, err = m.fetchFromPeer(ctx, report.apiURL+StatePath)
+	_, _, body, err = m.fetchFromPeer(ctx, report.apiURL+StatePath)
 	if err != nil {
 		return nil, err
 	}
 	return report, json.Unmarshal(body, &report.peerState)
 }
 
-func (m *Member) fetchFromPeer(ctx context.Context, address string) (status int, body []byte, err error) {
+func (m *Member) fetchFromPeer(ctx context.Context, address string) (status int, header http.Header, body []byte, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
-		return 0, nil, err
+		return 0, nil, nil, err
 	}
 	response, err := m.httpClient.Do(request)
 	if err != nil {
-		return 0, nil, err
+		return 0, nil, nil, err
 	}
 	body, err = io.ReadAll(io.LimitReader(response.Body, 1<<20))
-	return response.StatusCode, body, errors.Join(err, response.Body.Close())
+	return response.StatusCode, response.Header, body, errors.Join(err, response.Body.Close())
 }
 
 func findMember(members []*membership.Member, peerURL string) *membership.Member {
