@@ -163,5 +163,5 @@ func (s operatorService) Restore(ctx context.Context, request *cellshiftv1.Resto
 	if err != nil {
 		return nil, err
 	}
-	return s.fleet.Admin.Restore(ctx, backup, request.GetTrustRestartedCells(), sliceutil.Map(request.GetOmittedCells(), func(name string) domain.CellName { return domain.CellName(name) }))
+	return s.fleet.Admin.Restore(ctx, getCaller(ctx).requestID, backup, request.GetTrustRestartedCells(), sliceutil.Map(request.GetOmittedCells(), func(name string) domain.CellName { return domain.CellName(name) }))
 }

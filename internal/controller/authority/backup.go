@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	authorityv1 "github.com/cellshift/cellshift/api/cellshift/authority/v1"
@@ -55,50 +54,6 @@ func readValues[M Record](ctx context.Context, table *Table[M], revision int64, 
 		values[key] = entry.Value
 	}
 	return values
-}
-
-// WriteBackup stores the records of backup. The cells come last, because nothing acts on the
-// other records while there is no cell: an interrupted call can be repeated.
-// A tenant's changes of phase since its record in originalTenants become webhook events.
-func (s *Store) WriteBackup(ctx context.Context, backup *authorityv1.Backup, originalTenants map[string]*authorityv1.Tenant) error {
-	if err := errors.Join(
-		s.Tenancy.Put(ctx, backup.GetTenancy()),
-		s.IDAllocations.Put(ctx, backup.GetLedger()),
-		s.Settings.Put(ctx, backup.GetSettings()),
-		s.TypeOverrides.Put(ctx, backup.GetTypeOverrides()),
-		writeValues(ctx, s.AuditEvents, backup.GetAuditEvents(), nil),
-		writeValues(ctx, s.EarlierMoves, backup.GetEarlierMoves(), nil),
-		s.Synchronize(ctx), // The events need the webhook's URL in the mirror.
-		writeValues(ctx, s.Tenants, backup.GetTenants(), originalTenants),
-	); err != nil {
-		return err
-	}
-	return writeValues(ctx, s.Cells, backup.GetCells(), nil)
-}
-
-// writeValues stores each record unless its key has been written since the call began,
-// so that a delayed repetition of a write cannot undo a later transition.
-func writeValues[M Record](ctx context.Context, table *Table[M], values, originalValues map[string]M) error {
-	existing, err := table.ReadAll(ctx)
-	if err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(WriteConcurrency)
-	for key, value := range values {
-		group.Go(func() error {
-			previous, hasOriginal := originalValues[key]
-			if !hasOriginal {
-				previous = value
-			}
-			_, isStored, err := table.swapRecord(ctx, key, existing[key].Revision, previous, value, nil)
-			if err == nil && !isStored {
-				return NewError(ErrInvalidState, "record %q was changed during the restore", table.prefix+key)
-			}
-			return err
-		})
-	}
-	return group.Wait()
 }
 
 // EncodeBackup returns the content of a backup file.

@@ -82,7 +82,9 @@ type Store struct {
 
 	backend  Backend
 	identity Singleton[*authorityv1.Identity]
-	mirrors  map[string]mirroredTable
+	// restoreClaims has one record, with the request ID of the latest restore.
+	restoreClaims *Table[*authorityv1.Document]
+	mirrors       map[string]mirroredTable
 	// revision is the etcd revision that the mirror has reached.
 	revision atomic.Int64
 	advanced Signal
@@ -126,6 +128,7 @@ func Open(ctx context.Context, backend Backend) (*Store, error) {
 	s.CommitMark = newSingleton[*authorityv1.CommitMark](s, "commit-mark")
 	s.TypeOverrides = newSingleton[*cellshiftv1.TypeOverrides](s, "type-overrides")
 	s.identity = newSingleton[*authorityv1.Identity](s, "identity")
+	s.restoreClaims = newTable[*authorityv1.Document](s, "restore-claim")
 	s.availability.Store(&availability{})
 
 	for err := ErrUnavailable; err != nil; {

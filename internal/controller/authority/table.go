@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 const pageSize = 10000
@@ -27,10 +29,21 @@ type Entry[M Record] struct {
 	ObserveTime time.Time
 }
 
-// Guard makes a write depend on the revision of another record.
+// Guard makes a write depend on the revisions of other records. Equal guards compare as equal.
 type Guard struct {
 	key      string
 	revision int64
+	// isPrefix makes revision the upper limit for every record whose key starts with key.
+	isPrefix bool
+}
+
+func listConditions(guards []Guard) []clientv3.Cmp {
+	return sliceutil.Map(guards, func(guard Guard) clientv3.Cmp {
+		if guard.isPrefix {
+			return clientv3.Compare(clientv3.ModRevision(guard.key), "<", guard.revision+1).WithPrefix()
+		}
+		return clientv3.Compare(clientv3.ModRevision(guard.key), "=", guard.revision)
+	})
 }
 
 // Table is a set of records of one type.
@@ -68,6 +81,11 @@ func newRecord[M Record]() M {
 // NewGuard returns a guard that holds while the record has revision.
 func (t *Table[M]) NewGuard(key string, revision int64) Guard {
 	return Guard{key: t.prefix + key, revision: revision}
+}
+
+// newUnchangedGuard returns a guard that holds while no record is newer than revision. With 0, it holds while there is none.
+func (t *Table[M]) newUnchangedGuard(revision int64) Guard {
+	return Guard{key: t.prefix, revision: revision, isPrefix: true}
 }
 
 // Read is a linearizable read of one record.
@@ -197,10 +215,7 @@ func (t *Table[M]) swapRecord(ctx context.Context, key string, revision int64, p
 		}
 		writes = append(writes, effects...)
 	}
-	var conditions []clientv3.Cmp
-	for _, guard := range append([]Guard{t.NewGuard(key, revision)}, guards...) {
-		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(guard.key), "=", guard.revision))
-	}
+	conditions := listConditions(append([]Guard{t.NewGuard(key, revision)}, guards...))
 	response, err := t.store.commitTransaction(ctx, conditions, writes, clientv3.OpGet(t.prefix+key))
 	if err != nil || response.Succeeded {
 		return latest, err == nil, err
@@ -223,11 +238,7 @@ func (t *Table[M]) Put(ctx context.Context, key string, value M) error {
 
 // Delete removes a record, if each of guards holds.
 func (t *Table[M]) Delete(ctx context.Context, key string, guards ...Guard) error {
-	var conditions []clientv3.Cmp
-	for _, guard := range guards {
-		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(guard.key), "=", guard.revision))
-	}
-	_, err := t.store.commitTransaction(ctx, conditions, []clientv3.Op{clientv3.OpDelete(t.prefix + key)})
+	_, err := t.store.commitTransaction(ctx, listConditions(guards), []clientv3.Op{clientv3.OpDelete(t.prefix + key)})
 	return err
 }
 

@@ -125,7 +125,7 @@ func (a *Admin) closeEndedMigration(ctx context.Context, s session) error {
 }
 
 // adoptOpenMigration pauses the moves if the cell records a migration that has not ended. A lost authority can have begun it.
-func (a *Admin) adoptOpenMigration(ctx context.Context, s session) error {
+func (a *Admin) adoptOpenMigration(ctx context.Context, s session, guards ...authority.Guard) error {
 	id, err := fence.ReadMigration(ctx, s.Conn)
 	if err != nil || id == "" {
 		return err
@@ -135,7 +135,7 @@ func (a *Admin) adoptOpenMigration(ctx context.Context, s session) error {
 			migration.Id, migration.StartTime = string(id), timestamppb.Now()
 		}
 		return nil
-	})
+	}, guards...)
 	return err
 }
 

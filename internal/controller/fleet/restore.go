@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type evidence struct {
 
 // restoration brings a backup up to date with the cells, before any of it is stored.
 type restoration struct {
+	// claim is nil when a `cell add` finishes the cutovers of tenants without a route.
+	claim    *authority.RestoreClaim
 	backup   *authorityv1.Backup
 	evidence map[domain.TenantKey]*evidence
 	// omittedCells can still exist, but are not read.
@@ -41,7 +44,7 @@ type restoration struct {
 
 // Restore stores backup in an authority that has no cells. Every cell of the backup must be
 // reachable, because any of them may have become a tenant's owner since. omittedCells count as newer than the backup.
-func (a *Admin) Restore(ctx context.Context, backup *authorityv1.Backup, trustsRestartedCells bool, omittedCells []domain.CellName) (*cellshiftv1.RestoreResponse, error) {
+func (a *Admin) Restore(ctx context.Context, requestID string, backup *authorityv1.Backup, trustsRestartedCells bool, omittedCells []domain.CellName) (*cellshiftv1.RestoreResponse, error) {
 	if count := len(a.store.Cells.List()); count > 0 {
 		return nil, authority.NewError(authority.ErrInvalidState, "the authority has %d cells, expected none: restore into controllers with empty data directories", count)
 	}
@@ -50,8 +53,14 @@ func (a *Admin) Restore(ctx context.Context, backup *authorityv1.Backup, trustsR
 			return nil, authority.NewError(authority.ErrInvalidArgument, "the backup has no cell %q, only %q", name, slices.Sorted(maps.Keys(backup.GetCells())))
 		}
 	}
-	r := &restoration{backup: backup, evidence: map[domain.TenantKey]*evidence{}, omittedCells: omittedCells}
-	if err := r.collectEvidence(ctx); err != nil {
+	claim, err := a.store.ClaimRestore(ctx, cmp.Or(requestID, authority.NewID()))
+	if err != nil {
+		return nil, err
+	}
+	r := &restoration{claim: claim, backup: backup, evidence: map[domain.TenantKey]*evidence{}, omittedCells: omittedCells}
+	if err := r.collectEvidence(ctx); errors.Is(err, authority.ErrSuperseded) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("read every cell's fence (for a cell that is gone or has another DSN, pass --without-cell NAME): %w", err)
 	}
 	// A restored cell equals a restarted one, and neither it nor the backup need know the cell to which a tenant has moved.
@@ -70,7 +79,7 @@ func (a *Admin) Restore(ctx context.Context, backup *authorityv1.Backup, trustsR
 	if err := r.recordIDRanges(ctx); err != nil {
 		return nil, fmt.Errorf("read every cell's sequence shares: %w", err)
 	}
-	if err := r.useReadyCells(ctx, func(s session) error { return a.adoptOpenMigration(ctx, s) }); err != nil {
+	if err := r.useReadyCells(ctx, func(s session) error { return a.adoptOpenMigration(ctx, s, claim.ListGuards()...) }); err != nil {
 		return nil, err
 	}
 	if backup.Tenants == nil {
@@ -96,11 +105,19 @@ func (a *Admin) Restore(ctx context.Context, backup *authorityv1.Backup, trustsR
 		}
 	}
 	failpoint.Reach("controller/before-restore-write")
-	return response, a.store.WriteBackup(ctx, backup, originalTenants)
+	return response, claim.WriteBackup(ctx, backup, originalTenants)
 }
 
+// useCell runs work only under the claim. The evidence of a stalled restore could otherwise be that of a running cutover.
 func (r *restoration) useCell(ctx context.Context, name string, work func(session) error) error {
-	return useRecord(ctx, name, r.backup.GetCells()[name], work)
+	return useRecord(ctx, name, r.backup.GetCells()[name], func(s session) error {
+		if r.claim != nil {
+			if err := r.claim.CheckHeld(ctx); err != nil {
+				return err
+			}
+		}
+		return work(s)
+	})
 }
 
 func (r *restoration) collectEvidence(ctx context.Context) error {
@@ -117,7 +134,7 @@ func (r *restoration) collectEvidence(ctx context.Context) error {
 			var hasRestarted bool
 			isOmitted := slices.Contains(r.omittedCells, domain.CellName(name))
 			if !isOmitted {
-				rows, hasRestarted, err = readFenceRows(ctx, name, record)
+				rows, hasRestarted, err = r.readFenceRows(ctx, name, record)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -145,7 +162,10 @@ func (r *restoration) collectEvidence(ctx context.Context) error {
 	return err
 }
 
-func readFenceRows(ctx context.Context, name string, record *authorityv1.Cell) (rows []fence.Status, hasRestarted bool, err error) {
+func (r *restoration) readFenceRows(ctx context.Context, name string, record *authorityv1.Cell) (rows []fence.Status, hasRestarted bool, err error) {
+	if err := r.claim.CheckHeld(ctx); err != nil {
+		return nil, false, err
+	}
 	if err := restoreRole(ctx, name, record); err != nil {
 		return nil, false, err
 	}

@@ -56,7 +56,7 @@ func (r *restoration) selectTenancyFile(ctx context.Context, applied []byte) err
 	content, err := r.readCellsTenancyFile(ctx)
 	switch {
 	case err == nil:
-	case errors.Is(err, ErrUnreachable):
+	case errors.Is(err, ErrUnreachable), errors.Is(err, authority.ErrSuperseded), errors.Is(err, authority.ErrUnavailable):
 		return err
 	case len(applied) == 0:
 		return authority.NewError(authority.ErrInvalidState,
