@@ -2,6 +2,7 @@ package apiclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -26,6 +27,9 @@ const (
 	unavailableTimeout = 10 * time.Second
 	// After a call has failed over, FollowerHeader is ignored for this long, because the leader may be unreachable.
 	leaderSearchDelay = 30 * time.Second
+	// A probe on a new TLS connection takes three round trips.
+	probeRoundTripCount = 4
+	maxProbeTimeout     = 3 * time.Second
 )
 
 // failoverTiming trades the time of a failover against the load that a slow controller gets from it.
@@ -58,6 +62,8 @@ type failoverClient struct {
 	preferred atomic.Int32
 	// failoverTime is when a call was last sent to a second endpoint, or nil.
 	failoverTime atomic.Pointer[time.Time]
+	// roundTrip is the shortest time.Duration in which a controller has answered, or 0. A slow controller does not raise it.
+	roundTrip atomic.Int64
 }
 
 func newFailoverClient(transport http.RoundTripper, endpoints []*url.URL, token string, timing failoverTiming) *failoverClient {
@@ -68,7 +74,8 @@ func newFailoverClient(transport http.RoundTripper, endpoints []*url.URL, token 
 
 // outcome is the result of one transmission.
 type outcome struct {
-	index    int
+	index int
+	// response is set together with err if the endpoint has refused the credentials.
 	response *http.Response
 	err      error
 	// isTransient is true if the endpoint is running, and may serve the call later.
@@ -84,6 +91,8 @@ type call struct {
 	cancels  map[int]context.CancelCauseFunc
 	// latest is the endpoint of the newest transmission.
 	latest int
+	// rejection is the latest response that has refused the credentials. While tokens are replaced, another endpoint can accept them.
+	rejection *http.Response
 }
 
 // Do implements connect.HTTPClient.
@@ -138,13 +147,13 @@ func (c *call) waitForResponse(ctx context.Context) (*http.Response, error) {
 				return result.response, nil
 			}
 			cancel(nil)
-			lastError = result.err
+			lastError, c.rejection = result.err, cmp.Or(result.response, c.rejection)
 			refusalCount++
 			if result.isTransient {
 				refusalCount = 0
 			}
 			if len(c.cancels) == 0 && refusalCount >= len(c.client.endpoints) {
-				return nil, fmt.Errorf("no controller is reachable: %w", lastError)
+				return c.getFailure(fmt.Errorf("no controller is reachable: %w", lastError))
 			}
 			if result.isTransient || refusalCount >= len(c.client.endpoints) {
 				time.Sleep(backoff.GetDelay(retryDelay, c.client.timing.maxRetryDelay, retryIndex))
@@ -155,7 +164,15 @@ func (c *call) waitForResponse(ctx context.Context) (*http.Response, error) {
 			}
 		}
 	}
-	return nil, fmt.Errorf("no controller was ready for %s: %w", unavailableTimeout, lastError)
+	return c.getFailure(fmt.Errorf("no controller was ready for %s: %w", unavailableTimeout, lastError))
+}
+
+// getFailure returns the result of a call that no endpoint has served.
+func (c *call) getFailure(cause error) (*http.Response, error) {
+	if c.rejection != nil {
+		return c.rejection, nil
+	}
+	return nil, cause
 }
 
 // selectNextEndpoint chooses the endpoint of the calls that follow a successful one.
@@ -190,20 +207,22 @@ func (c *call) transmitRequest(index int) {
 	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.body)), nil }
 	request.Body = io.NopCloser(bytes.NewReader(c.body))
 	go func() {
-		response, err := c.client.transport.RoundTrip(request)
+		response, err := c.client.sendRequest(request)
 		if err != nil {
 			// The cause is not wrapped: Connect replaces an error that matches io.EOF with its own text.
 			c.outcomes <- outcome{index: index, err: errors.New(endpoint.Host + ": " + err.Error())}
 			return
 		}
-		if response.StatusCode == http.StatusServiceUnavailable {
+		result := outcome{index: index, response: response, isTransient: response.StatusCode == http.StatusServiceUnavailable}
+		if result.isTransient || response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
 			message, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
 			_ = response.Body.Close()
-			err = fmt.Errorf("%s: %s", endpoint.Host, strings.TrimSpace(string(message)))
-			c.outcomes <- outcome{index: index, err: err, isTransient: true}
-			return
+			response.Body, result.err = io.NopCloser(bytes.NewReader(message)), fmt.Errorf("%s: %s", endpoint.Host, strings.TrimSpace(string(message)))
 		}
-		c.outcomes <- outcome{index: index, response: response}
+		if result.isTransient {
+			result.response = nil
+		}
+		c.outcomes <- result
 	}()
 }
 
@@ -214,14 +233,43 @@ func (c *call) cancelTransmissions() {
 	}
 }
 
+// sendRequest measures the round trip.
+func (c *failoverClient) sendRequest(request *http.Request) (*http.Response, error) {
+	start := time.Now()
+	response, err := c.transport.RoundTrip(request)
+	for elapsed := max(1, int64(time.Since(start))); err == nil; {
+		if known := c.roundTrip.Load(); known != 0 && known <= elapsed || c.roundTrip.CompareAndSwap(known, elapsed) {
+			break
+		}
+	}
+	return response, err
+}
+
+// isReady probes an endpoint, with a timeout that allows for the round trip. While that is unknown, the probe continues after the timeout, to measure it.
 func (c *failoverClient) isReady(ctx context.Context, index int) bool {
-	ctx, cancel := context.WithTimeout(ctx, c.timing.probeTimeout)
+	roundTrip := time.Duration(c.roundTrip.Load())
+	timeout := min(max(c.timing.probeTimeout, probeRoundTripCount*roundTrip), maxProbeTimeout)
+	if roundTrip != 0 {
+		return c.sendProbe(ctx, index, timeout)
+	}
+	result := make(chan bool, 1)
+	go func() { result <- c.sendProbe(ctx, index, maxProbeTimeout) }()
+	select {
+	case isReady := <-result:
+		return isReady
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+func (c *failoverClient) sendProbe(ctx context.Context, index int, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.endpoints[index].JoinPath("readyz").String(), nil)
 	if err != nil {
 		return false
 	}
-	response, err := c.transport.RoundTrip(request)
+	response, err := c.sendRequest(request)
 	if err != nil {
 		return false
 	}
