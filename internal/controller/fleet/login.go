@@ -53,12 +53,19 @@ func (m *monitor) tryLogin(ctx context.Context, delay, timeout time.Duration, re
 	if pg.Sleep(ctx, delay) != nil {
 		return
 	}
-	loginContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	s, err := m.fleet.Cells.openCellSession(loginContext, m.name, m.dsn, func(config *pgconn.Config) { config.ConnectTimeout = timeout })
+	s, err := m.logIn(ctx, timeout)
+	if m.evictions.isDue(err) && m.freeConnections(ctx) {
+		s, err = m.logIn(ctx, timeout) // The evicted clients reconnect at once too.
+	}
 	select {
 	case results <- loginResult{session: s, err: err}:
 	case <-ctx.Done():
 		s.closeIfOpen()
 	}
+}
+
+func (m *monitor) logIn(ctx context.Context, timeout time.Duration) (session, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return m.fleet.Cells.openCellSession(ctx, m.name, m.dsn, func(config *pgconn.Config) { config.ConnectTimeout = timeout })
 }

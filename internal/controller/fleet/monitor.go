@@ -55,6 +55,7 @@ type monitor struct {
 	// roleRepairs receives a value after an error that repairRole can resolve.
 	roleRepairs chan struct{}
 	indexSwaps  chan struct{}
+	evictions   evictionSchedule
 }
 
 // RunMonitors monitors every ready cell and publishes their status, until ctx ends. The coordinator runs it.
