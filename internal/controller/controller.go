@@ -102,7 +102,7 @@ func serveAuthority(ctx context.Context, config Config) error {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go func() { cancel(serveRequests(server, listener)) }()
+	go func() { cancel(serveRequests(server, &limitedListener{Listener: listener})) }()
 	context.AfterFunc(ctx, func() { _ = server.Close() }) // Clients repeat their calls on another controller.
 
 	err = c.run(ctx, &api)
