@@ -50,6 +50,7 @@ func (c *controller) followCoordinator(ctx context.Context, incarnation string) 
 	var prober sync.WaitGroup
 	defer prober.Wait()
 	defer cancel()
+	prober.Go(func() { c.fleet.GuardSlotsWithoutQuorum(ctx) })
 	prober.Go(func() {
 		for c.fleet.Cells.WaitUntilBetterConnected(ctx) {
 			slog.Warn("replacing a coordinator that cannot reach a cell", "coordinator", followed)
