@@ -58,6 +58,14 @@ func SaveSignUpPolicy(ctx context.Context, conn *pgx.Conn, policy SignUpPolicy) 
 	return nil
 }
 
+// MarkFirstCell makes the cell the one that is selected by default.
+func MarkFirstCell(ctx context.Context, conn *pgx.Conn) error {
+	if _, err := conn.Exec(ctx, `UPDATE cellshift.sign_up_policy SET is_first_cell = true`); err != nil {
+		return fmt.Errorf("make the cell the default sign-up cell: %w", err)
+	}
+	return nil
+}
+
 // OpenSignUps makes a cell that is still selected accept chosen keys.
 func OpenSignUps(ctx context.Context, conn *pgx.Conn, isExclusive bool) error {
 	if _, err := conn.Exec(ctx, `UPDATE cellshift.sign_up_policy SET is_open = is_selected, is_exclusive = is_selected AND $1`, isExclusive); err != nil {

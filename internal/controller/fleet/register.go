@@ -270,12 +270,8 @@ func (r *Registrar) CreateTenant(ctx context.Context, text, name string) (tenant
 			return err
 		}
 		tenant, err = r.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
-			// Other cells still fence the key of a tenant whose cell was removed, or is unknown to a new authority.
-			if tenant.Cell == "" && (tenant.Epoch > 0 || row.Epoch > 0 && !isOwning(row)) {
-				return authority.NewError(authority.ErrInvalidState, "tenant %q belongs to a cell that is not registered: add that cell again", key)
-			}
-			if tenant.IsDeleted && tenant.Cell != name {
-				return authority.NewError(authority.ErrInvalidState, "the key of the deleted tenant %q is reserved for cell %s: create it there, and move it", key, tenant.Cell)
+			if err := r.checkKeyAvailable(tenant, name, row); err != nil {
+				return err
 			}
 			tenant.ClaimPending(name)
 			if tenant.Cell != name {
@@ -311,6 +307,28 @@ func (r *Registrar) CreateTenant(ctx context.Context, text, name string) (tenant
 		return tenant, authority.NewError(authority.ErrInvalidState, "tenant %q already exists on cell %s", tenant.Key, tenant.GetCell())
 	}
 	return tenant, tenant.CheckUnique()
+}
+
+// checkKeyAvailable fails if the key of tenant is reserved for another cell than name, whose fence has row.
+func (r *Registrar) checkKeyAvailable(tenant authority.Tenant, name string, row fence.Status) error {
+	owner, isForeignHere := tenant.Cell, row.Epoch > 0 && !isOwning(row)
+	// Its owner was removed, and `cell add` has found no root row there since.
+	if removedOwner := tenant.GetArrival().GetCell(); owner == "" && tenant.GetIsReleased() && len(tenant.RetainedCells) == 0 {
+		if _, err := r.cells.GetReadyCell(removedOwner); err == nil {
+			if removedOwner != name {
+				return authority.NewError(authority.ErrInvalidState, "the key of tenant %q is reserved for cell %s: create it there, and move it", tenant.Key, removedOwner)
+			}
+			owner = removedOwner
+		}
+	}
+	switch {
+	// Other cells still fence the key of a tenant whose cell was removed, or is unknown to a new authority.
+	case owner == "" && tenant.Epoch > 0, tenant.Cell == "" && isForeignHere:
+		return authority.NewError(authority.ErrInvalidState, "tenant %q belongs to a cell that is not registered: add that cell again", tenant.Key)
+	case tenant.IsDeleted && owner != name:
+		return authority.NewError(authority.ErrInvalidState, "the key of the deleted tenant %q is reserved for cell %s: create it there, and move it", tenant.Key, owner)
+	}
+	return nil
 }
 
 // CheckCells brings the fence of both cells of a move up to date, and fails if target
