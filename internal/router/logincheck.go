@@ -110,7 +110,7 @@ func (c *loginChecker) runCheck(ctx context.Context, check routes.LoginCheck) *c
 	failures := make([]error, len(users))
 	var logins sync.WaitGroup
 	for index, user := range users {
-		logins.Go(func() { failures[index] = c.checkUser(ctx, check, user) })
+		logins.Go(func() { failures[index] = c.checkUser(ctx, check, user, result.GetServesTenant()) })
 	}
 	logins.Wait()
 	if index := slices.IndexFunc(failures, func(err error) bool { return err != nil }); index >= 0 {
@@ -119,8 +119,8 @@ func (c *loginChecker) runCheck(ctx context.Context, check routes.LoginCheck) *c
 	return result
 }
 
-// checkUser fails if user can log in to the source and not to the target. Otherwise a cutover takes nothing from its clients.
-func (c *loginChecker) checkUser(ctx context.Context, check routes.LoginCheck, user *auth.User) error {
+// checkUser fails if user can work on the source and cannot log in to the target. Otherwise a cutover takes nothing from its clients.
+func (c *loginChecker) checkUser(ctx context.Context, check routes.LoginCheck, user *auth.User, hasUsedTenant bool) error {
 	if err := pg.Sleep(ctx, c.router.pools.GetLoginDelay()); err != nil {
 		return err
 	}
@@ -140,10 +140,16 @@ func (c *loginChecker) checkUser(ctx context.Context, check routes.LoginCheck, u
 	// A source without free connections is crowded, which is a reason to move, and not one to skip the check.
 	sourceError := c.logIn(ctx, check.Source, user)
 	<-finished
-	if sourceError != nil && !pg.HasCode(sourceError, pgerrcode.TooManyConnections) {
+	if sourceError != nil && !pg.HasCode(sourceError, pgerrcode.TooManyConnections) && (!hasUsedTenant || !c.hasBackends(check.Source, user)) {
 		return nil
 	}
 	return targetError
+}
+
+// hasBackends reports whether pooled connections serve user's clients, as they continue to after its password has expired.
+func (c *loginChecker) hasBackends(cell domain.CellName, user *auth.User) bool {
+	address := c.router.routes.GetCell(cell)
+	return address != nil && c.router.pools.GetGroup(address, user).CountBackends() > 0
 }
 
 func (c *loginChecker) logIn(ctx context.Context, cell domain.CellName, user *auth.User) error {
