@@ -11,6 +11,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/cli/apijson"
 	"github.com/cellshift/cellshift/internal/cli/migrator"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -75,7 +76,8 @@ Every run gets the same standard input.`,
 				command.Stdout = command.Stderr
 			}
 			if err := errors.Join(input.RunCommand(command), cmd.Context().Err()); err != nil {
-				return fmt.Errorf("%s failed on cell %s: %w\n%s%s", args[0], cell.GetName(), err, pausedMovesRemedy, describeTenantSequenceRule(cmd.Context(), client))
+				err = fmt.Errorf("%s failed on cell %s: %w\n%s%s", args[0], cell.GetName(), err, pausedMovesRemedy, describeTenantSequenceRule(cmd.Context(), client))
+				return errors.Join(err, printMigration(cmd, &cellshiftv1.EndMigrationResponse{}, domain.CellName(cell.GetName())))
 			}
 		}
 		return endMigration(cmd, client, migration.GetId())
@@ -95,16 +97,23 @@ func readGuardedRoles(cmd *cobra.Command, client operatorClient) ([]domain.RoleN
 	return config.GetRoles().Guarded, nil
 }
 
+// printMigration prints the result of a run. failedCell is empty unless the migrator has failed.
+func printMigration(cmd *cobra.Command, response *cellshiftv1.EndMigrationResponse, failedCell domain.CellName) error {
+	result := apijson.ConvertMessage(response)
+	result["failed_cell"] = failedCell
+	return printResult(cmd, result, func(out io.Writer) {
+		for _, line := range append(response.GetDifferences(), response.GetWarnings()...) {
+			fmt.Fprintln(out, textformat.EscapeText(line))
+		}
+	})
+}
+
 func endMigration(cmd *cobra.Command, client operatorClient, id string) error {
 	response, err := client.EndMigration(cmd.Context(), &cellshiftv1.EndMigrationRequest{Id: id})
 	if err != nil {
 		return fmt.Errorf("%w\n%s", err, pausedMovesRemedy)
 	}
-	err = printResponse(cmd, response, func(out io.Writer) {
-		for _, line := range append(response.GetDifferences(), response.GetWarnings()...) {
-			fmt.Fprintln(out, textformat.EscapeText(line))
-		}
-	})
+	err = printMigration(cmd, response, "")
 	switch {
 	case err != nil:
 		return err

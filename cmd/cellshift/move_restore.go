@@ -83,11 +83,16 @@ func (restore *restoreCommand) restoreRows(cmd *cobra.Command, client operatorCl
 			return errors.Join(auditErr, err)
 		}
 	}
-	printErr := printResult(cmd, keys, func(out io.Writer) { writePreservedKeys(out, keys) })
+	printErr := printResult(cmd, restoreResult{Keys: keys}, func(out io.Writer) { writePreservedKeys(out, keys) })
 	if restore.isDryRun {
 		return printErr
 	}
 	return cmp.Or(printErr, errors.Join(auditErr, describeUnrestoredKeys(keys)))
+}
+
+// restoreResult is the JSON output of `move restore`.
+type restoreResult struct {
+	Keys []copyaudit.PreservedKey `json:"keys"`
 }
 
 // readPreservedKeys fails unless dsn names the cell of the latest old copy.

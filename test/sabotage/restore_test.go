@@ -35,10 +35,10 @@ func (tenant *tenant) restoreRows(expectedExitCode int, flags ...string) preserv
 	tenant.t.Helper()
 	result := tenant.Run(tenant.getRestoreArguments(append(flags, "--json")...)...)
 	require.Equal(tenant.t, expectedExitCode, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
-	var list []copyaudit.PreservedKey
-	require.NoError(tenant.t, json.Unmarshal([]byte(result.Stdout), &list), result.Stderr)
+	var output struct{ Keys []copyaudit.PreservedKey }
+	require.NoError(tenant.t, json.Unmarshal([]byte(result.Stdout), &output), result.Stderr)
 	keys := preservedKeys{}
-	for _, key := range list {
+	for _, key := range output.Keys {
 		id, err := strconv.Atoi(key.Key[0])
 		require.NoError(tenant.t, err)
 		keys[fmt.Sprint(key.Table[len("public."):], " ", id-tenant.firstID)] = key
