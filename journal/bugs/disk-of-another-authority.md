@@ -14,4 +14,4 @@ A member that knows no peer first listens for the calls of others. If it has fou
 
 **Limit.** Two authorities that earlier releases have both founded have the same ID.
 
-**Tests.** `TestDiskOfAnEarlierAuthorityIsReplaced`, `TestAuthorityWithoutAnIDIsUpgraded`, `intermittent/disk-from-before-restore-splits-authority`, `recovery/founder-with-empty-disk-starts-second-authority`.
+**Tests.** `TestDiskOfAnEarlierAuthorityIsReplaced`, `TestAuthorityWithoutAnIDIsUpgraded`, `TestFounderThatHasHeardNoPeerJoinsThemLater`, `intermittent/disk-from-before-restore-splits-authority`, `recovery/founder-with-empty-disk-starts-second-authority`.

@@ -13,6 +13,7 @@ import (
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/local"
+	"github.com/cellshift/cellshift/internal/local/freeport"
 	"github.com/cellshift/cellshift/test/testcluster"
 )
 
@@ -88,4 +89,21 @@ func TestAuthorityWithoutAnIDIsUpgraded(t *testing.T) {
 		require.NotContains(t, c.ReadLog(node.Name), "joining as a learner")
 	}
 	checkDiskOfEarlierAuthority(t, c)
+}
+
+func TestFounderThatHasHeardNoPeerJoinsThemLater(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, withOnlyControllers)
+	storeValue(c, 11)
+	wipeController(t, c, "controller-1")
+	c.Suspend("controller-2")
+	c.Suspend("controller-3")
+	founder := c.GetNode("controller-1")
+	founder.Arguments = append(founder.Arguments, "--peers", "controller-1=http://"+freeport.FormatAddress(founder.SecondPort))
+	c.Restart("controller-1")
+	c.Resume("controller-2")
+	c.Resume("controller-3")
+	c.WaitForExit("controller-1")
+	c.Restart("controller-1")
+	requireValueAt(t, c, "controller-1", 11)
 }
