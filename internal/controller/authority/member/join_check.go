@@ -14,6 +14,7 @@ import (
 	"github.com/cellshift/cellshift/internal/apiclient"
 	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/util/failpoint"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // waitUntilJoined blocks until it is safe to start etcd.
@@ -129,5 +130,26 @@ func (m *Member) rejoinCluster(ctx context.Context, peers []*peerReport) (cluste
 		return clusterPlan{}, fmt.Errorf("add the learner: %w", err)
 	}
 	failpoint.Reach("controller/after-member-add")
+	if err := m.waitUntilListed(ctx, sliceutil.Map(peers, func(peer *peerReport) string { return peer.peerURL }), peerURL); err != nil {
+		return clusterPlan{}, err
+	}
 	return clusterPlan{peers: added.GetPeers(), isExisting: true}, m.disk.discardData(peers[0].AuthorityID, m.getKnownWatermark(peers))
+}
+
+// waitUntilListed waits up to reconfigurationTimeout for each of peerURLs to list the new learner at learnerURL. etcd takes its ID from any one of them, and fails if that one is behind.
+func (m *Member) waitUntilListed(ctx context.Context, peerURLs []string, learnerURL string) error {
+	isBehind := func(report *peerReport) bool {
+		learner := findMember(report.members, learnerURL)
+		return report.members != nil && (learner == nil || learner.IsStarted())
+	}
+	for start := time.Now(); time.Since(start) < reconfigurationTimeout; {
+		// A peer that has been paused is behind when it continues.
+		if reports, err := m.queryPeers(ctx, peerURLs); err == nil && !slices.ContainsFunc(reports, isBehind) {
+			break
+		}
+		if !authority.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
