@@ -9,3 +9,5 @@
 **Cost.** One more query of the peers per rejoin.
 
 **Test.** That test covers it only by chance, since no failpoint delays etcd's application of an entry.
+
+**A second race** showed in `TestMemberIsReplacedAtAnotherAddress`, once in 12 such runs. Two transmissions of one `member add` both found the member absent, and one failed with "member ID already exist". That error now makes the controller read the members again.

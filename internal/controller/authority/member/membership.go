@@ -107,7 +107,9 @@ func (m *Member) reconfigureCluster(ctx context.Context, change func(context.Con
 		}
 		tryContext, cancel := context.WithTimeout(ctx, 2*time.Second)
 		err = change(tryContext, members)
-		isTransient := err != nil && (tryContext.Err() != nil || errors.Is(err, rpctypes.ErrUnhealthy))
+		// Another transmission of the request can have made the change since the read.
+		isOutdated := errors.Is(err, rpctypes.ErrMemberExist) || errors.Is(err, rpctypes.ErrPeerURLExist) || errors.Is(err, rpctypes.ErrMemberNotFound)
+		isTransient := err != nil && (tryContext.Err() != nil || errors.Is(err, rpctypes.ErrUnhealthy) || isOutdated)
 		cancel()
 		if !isTransient {
 			return err
