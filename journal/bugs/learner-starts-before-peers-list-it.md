@@ -4,7 +4,7 @@
 
 **Cause.** etcd takes a new member's ID from the first peer that answers. The controller started it as soon as one peer had applied the addition.
 
-**Fix.** It first waits, for up to 8 s, until each peer that it has heard lists the learner.
+**Fix.** It first waits, for up to 8 s, until each peer that it has heard lists the learner under one ID. Without that comparison, a peer that still listed the learner of `member add` passed, and etcd stopped as a removed member.
 
 **Cost.** One more query of the peers per rejoin.
 

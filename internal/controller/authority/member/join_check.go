@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/apiclient"
@@ -138,13 +139,9 @@ func (m *Member) rejoinCluster(ctx context.Context, peers []*peerReport) (cluste
 
 // waitUntilListed waits up to reconfigurationTimeout for each of peerURLs to list the new learner at learnerURL. etcd takes its ID from any one of them, and fails if that one is behind.
 func (m *Member) waitUntilListed(ctx context.Context, peerURLs []string, learnerURL string) error {
-	isBehind := func(report *peerReport) bool {
-		learner := findMember(report.members, learnerURL)
-		return report.members != nil && (learner == nil || learner.IsStarted())
-	}
 	for start := time.Now(); time.Since(start) < reconfigurationTimeout; {
 		// A peer that has been paused is behind when it continues.
-		if reports, err := m.queryPeers(ctx, peerURLs); err == nil && !slices.ContainsFunc(reports, isBehind) {
+		if reports, err := m.queryPeers(ctx, peerURLs); err == nil && isListedByAll(reports, learnerURL) {
 			break
 		}
 		if !authority.Sleep(ctx, pollInterval) {
@@ -152,4 +149,17 @@ func (m *Member) waitUntilListed(ctx context.Context, peerURLs []string, learner
 		}
 	}
 	return nil
+}
+
+// isListedByAll compares the IDs, since a peer that is behind can list an earlier learner at learnerURL.
+func isListedByAll(reports []*peerReport, learnerURL string) bool {
+	ids := map[types.ID]bool{}
+	for _, report := range reports {
+		if learner := findMember(report.members, learnerURL); learner != nil {
+			ids[learner.ID] = true
+		} else if report.members != nil {
+			return false
+		}
+	}
+	return len(ids) == 1
 }
