@@ -40,7 +40,7 @@ func newCellPool(settings string, identity fence.CellIdentity) (*cellPool, error
 		}
 		return checkIdentity(ctx, conn, identity)
 	}
-	config.ConnConfig.Tracer = commandTagTracer{}
+	config.BeforeConnect = preventCommitCancellation
 	pool := &cellPool{}
 	config.AfterConnect = pool.recordStartTime
 	pool.Pool, err = pgxpool.NewWithConfig(context.Background(), config)

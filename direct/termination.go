@@ -36,10 +36,6 @@ func commitTransaction(ctx context.Context, tx pgx.Tx) error {
 // commandTagTracer stores a query's last command tag, which pgx.Tx.Commit does not return. It is also the context key of the destination.
 type commandTagTracer struct{}
 
-func (commandTagTracer) TraceQueryStart(ctx context.Context, _ *pgx.Conn, _ pgx.TraceQueryStartData) context.Context {
-	return ctx
-}
-
 func (tracer commandTagTracer) TraceQueryEnd(ctx context.Context, _ *pgx.Conn, data pgx.TraceQueryEndData) {
 	if destination, ok := ctx.Value(tracer).(*pgconn.CommandTag); ok {
 		*destination = data.CommandTag
