@@ -59,3 +59,20 @@ In each, the check of about 1.8 million operations and 4.4 million rows passed, 
 | Audit and purge, s | Unfinished, unfinished, 43.2 | 51.9, unfinished, 49.1 |
 
 No difference is shown. The pause is missing, because the benchmark's `AddAttempts` then counted no move that was being purged.
+
+## Earlier bugs that had no script, run on 372a81fc
+
+Two independent testers tried the bugs that only the journal or a weakened document had.
+
+| Bug | Result | Test |
+|---|---|---|
+| A `direct` client's timeout exposes an unreplicated commit | [Fixed](bugs/direct-timeout-cancels-commit.md) | |
+| A forced removal activates a voided target | [Fixed](bugs/forced-removal-activates-voided-target.md) | |
+| A handler in C, or a superuser's for `assert_failure`, hides a refused write | Open. No error escapes such a handler, and the fence's role may not terminate a superuser's session. | `direct-clients/superuser-handler-hides-refused-write` |
+| A replay repeats an effect outside the database | Open, also for a `VOLATILE` function. An application's own retry after `40001` would repeat it too. | `intermittent/replay-repeats-external-effect` |
+| A prepared transaction holds the freeze's lock | Open. Advisory locks have no privileges, and only its owner or a superuser can end it. | `access/prepared-transaction-holds-freeze-lock` |
+| A role that may dump the schema reads the unseal token | Open. Two cells accepted writes when the mover and the controller were paused after the flip. A dump needs every table of the schema. | `access/dumping-role-reads-unseal-token` |
+| The target logs the literal of a repeated read | Open. Only a superuser may lower `log_min_error_statement`. | `intermittent/target-logs-literal-of-repeated-read` |
+| A restored owner overwrites a lost row in the old copy | Not reproduced | `recovery/write-after-restore-replaces-lost-write` |
+| A client that rolls back past `check_owner` sees a reverse round | Its last `check_owner` refuses the transaction (one run). | |
+| A target that is restored with its memory into a voided attempt | Not tried, since it needs a snapshot of a running machine | |
