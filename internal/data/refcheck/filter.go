@@ -87,7 +87,7 @@ func (scan *cellScan) getFilterSQL(current *filter) string {
 		}
 		groups = scan.groupByOwner(current.side.Table, tenancy.ReferrerAlias, selectReferrers(current.side.GetTableRangeSQL(current.keyRange), limit), aggregates)
 	case tests == "":
-		return "SELECT 0, count(*) > 0 " + limitRows(fromSQL, 1)
+		return "SELECT 0, count(*) > 0 " + limitRows("true", fromSQL, 1)
 	default:
 		groups = "SELECT true AS cellshift_is_owned, " + strings.Join(aggregates, ", ") + " " + selectReferrers(fromSQL, "") + " HAVING count(*) > 0"
 	}

@@ -47,14 +47,14 @@ func (scan *cellScan) listOutgoingReferences(table *tenancy.Table) []*tenancy.Re
 func (scan *cellScan) selectRows(current part) string {
 	fromSQL := current.side.GetRangeSQL(current.keyRange)
 	if scan.isSampled {
-		return limitRows(fromSQL, sampledRowCount)
+		return limitRows(current.side.GetStoredColumnsSQL(alias), fromSQL, sampledRowCount)
 	}
 	return fromSQL
 }
 
 // limitRows returns the FROM and WHERE clauses of the first rows of fromSQL. With a plain LIMIT, the planner would scan a large table in the hope of early matches.
-func limitRows(fromSQL string, rowCount int64) string {
-	return fmt.Sprintf("FROM (WITH selected AS MATERIALIZED (SELECT %s.* %s) TABLE selected LIMIT %d) %s WHERE true", alias, fromSQL, rowCount, alias)
+func limitRows(columnsSQL, fromSQL string, rowCount int64) string {
+	return fmt.Sprintf("FROM (WITH selected AS MATERIALIZED (SELECT %s %s) TABLE selected LIMIT %d) %s WHERE true", columnsSQL, fromSQL, rowCount, alias)
 }
 
 // checkTenant divides the tables into ranges of its own, and checks those.

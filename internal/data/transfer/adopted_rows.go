@@ -16,16 +16,16 @@ import (
 	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
-// imageSQL is the text of the selected row.
-const imageSQL = "ROW(" + Alias + `.*)::text COLLATE "C"`
+// getImageSQL returns the text of the selected row.
+func (side Side) getImageSQL() string { return side.GetStoredRowSQL(Alias) + `::text COLLATE "C"` }
 
 // GetSaveAdoptedSQL returns a statement that adds to cellshift.adopted_row the adopted rows of relation whose assignment, called a, satisfies condition.
 func (side Side) GetSaveAdoptedSQL(relation, condition string) string {
 	return pg.FormatSQL(`INSERT INTO cellshift.adopted_row SELECT @tenant@, @oid@::oid, a.key, @image@, ARRAY[@values@], @layout@
 		FROM @relation@ @alias@ JOIN cellshift.row_assignment a ON a.relation = @name@ AND a.key = (@key@ COLLATE "C")
 		WHERE a.tenant = @tenant@ AND a.is_adopted AND @condition@ ON CONFLICT DO NOTHING`, pg.Operands{
-		"tenant": pg.QuoteLiteral(side.Tenant), "oid": fmt.Sprint(side.OID), "image": imageSQL, "layout": side.GetLayoutSQL(),
-		"values":   JoinColumns(side.Columns, func(column tenancy.Column) string { return qualifyColumn(column) + `::text COLLATE "C"` }),
+		"tenant": pg.QuoteLiteral(side.Tenant), "oid": fmt.Sprint(side.OID), "image": side.getImageSQL(), "layout": side.GetLayoutSQL(),
+		"values":   JoinColumns(side.Columns, func(column tenancy.Column) string { return column.GetStoredSQL(Alias) + `::text COLLATE "C"` }),
 		"relation": relation, "alias": Alias, "name": side.GetAssignmentRelation(), "key": side.GetAssignmentKey(Alias), "condition": condition,
 	})
 }
@@ -42,7 +42,7 @@ func (side Side) getDiscardUnchangedSQL() string {
 		return ""
 	}
 	return fmt.Sprintf("DELETE %s AND saved.xmin = pg_current_xact_id()::xid AND EXISTS (SELECT %s OFFSET 0);",
-		side.getSavedRowsSQL(), side.getFromSQL(side.GetAssignmentKeyMatch(Alias, "saved.key")+" AND "+imageSQL+" = saved.image"))
+		side.getSavedRowsSQL(), side.getFromSQL(side.GetAssignmentKeyMatch(Alias, "saved.key")+" AND "+side.getImageSQL()+" = saved.image"))
 }
 
 func (side Side) canAdoptRows() bool { return side.IsAssigned && side.KeyIsUnique }

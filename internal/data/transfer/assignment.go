@@ -160,7 +160,7 @@ func (side Side) getPreserveSQL(fromSQL string) string {
 	return `INSERT INTO cellshift.copy_audit_difference AS stored (tenant, epoch, relation, key_digest, key, request, description, is_explained, is_missing, old_rows, old_layout)
 		SELECT tenant, epoch, ` + pg.QuoteLiteral(side.Name.String()) + `, sha256(convert_to(key::text, 'SQL_ASCII')), key, 0, 'has other values on the owner', true, false, ARRAY[image],
 			` + side.GetLayoutSQL() + `
-		FROM cellshift.ownership, (SELECT ` + side.GetKeySQL(side.Key) + `, ROW(` + Alias + `.*)::text ` + fromSQL + `) AS replaced(key, image)
+		FROM cellshift.ownership, (SELECT ` + side.GetKeySQL(side.Key) + `, ` + side.GetStoredRowSQL(Alias) + `::text ` + fromSQL + `) AS replaced(key, image)
 		WHERE tenant = ` + pg.QuoteLiteral(side.Tenant) + `
 		ON CONFLICT (tenant, epoch, relation, key_digest) DO UPDATE SET old_rows = coalesce(stored.old_rows, excluded.old_rows), ` + KeepFirstLayoutSQL + ";"
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/cellshift/cellshift/internal/cell/changelog"
 	"github.com/cellshift/cellshift/internal/feature/remap"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"slices"
 )
 
 // SetMapping makes the move shift keys. Call it before the catalog is used. Changes, chunk bounds and
@@ -14,7 +15,7 @@ func (catalog *Catalog) SetMapping(mapping *remap.Mapping) {
 	}
 }
 
-// ListComparedColumns returns the columns that verification compares. A generated column is left
+// ListComparedColumns returns the columns that verification compares. It omits a virtual column. A stored generated one is left
 // out if the table has shifted columns, since the target computes it from other values than the source.
 func (table *Table) ListComparedColumns() []tenancy.Column {
 	if table.comparedColumns != nil {
@@ -22,6 +23,9 @@ func (table *Table) ListComparedColumns() []tenancy.Column {
 	}
 	if table.GetMappingFingerprint() != "" {
 		return table.copyColumns
+	}
+	if slices.ContainsFunc(table.Source.Columns, tenancy.Column.IsVirtual) {
+		return slices.DeleteFunc(slices.Clone(table.Source.Columns), tenancy.Column.IsVirtual)
 	}
 	return table.Source.Columns
 }

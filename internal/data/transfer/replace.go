@@ -279,7 +279,7 @@ func (side Side) GetDeleteSQL(fromSQL, resultSQL string) string {
 		return "DELETE " + fromSQL
 	}
 	var statement strings.Builder
-	fmt.Fprintf(&statement, "WITH deleted AS (DELETE %s RETURNING %s.*)", fromSQL, Alias)
+	fmt.Fprintf(&statement, "WITH deleted AS (DELETE %s RETURNING %s)", fromSQL, side.GetStoredColumnsSQL(Alias))
 	for index, column := range parentColumns {
 		fmt.Fprintf(&statement, ", detached_%d AS (%s)", index, side.getDetachSQL(column.Name, "SELECT "+column.Quote()+"::text FROM deleted", fence.GetDeletedClaimValuesSQL))
 	}

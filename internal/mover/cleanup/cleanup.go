@@ -247,8 +247,8 @@ func (purge Purge) deleteRange(ctx context.Context, side transfer.Side, fromSQL 
 		if isCyclic {
 			return side.GetDeleteSQL(fromSQL+" AND "+pacingSQL, resultSQL)
 		}
-		return pg.FormatSQL("WITH deleted AS (DELETE @range@ RETURNING @alias@.*, @pacing@ AS cellshift_is_paced) SELECT @result@ FROM deleted @alias@", pg.Operands{
-			"range": fromSQL, "alias": transfer.Alias, "result": resultSQL, "pacing": pacingSQL,
+		return pg.FormatSQL("WITH deleted AS (DELETE @range@ RETURNING @columns@, @pacing@ AS cellshift_is_paced) SELECT @result@ FROM deleted @alias@", pg.Operands{
+			"range": fromSQL, "columns": table.GetStoredColumnsSQL(transfer.Alias), "alias": transfer.Alias, "result": resultSQL, "pacing": pacingSQL,
 		})
 	})
 	if err != nil {

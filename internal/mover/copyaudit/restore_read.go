@@ -158,9 +158,9 @@ func (restoration *Restoration) readOwner(ctx context.Context, current page) err
 	for _, candidate := range current.candidates {
 		shownRows[candidate], candidate.OwnerRows = candidate.OwnerRows, nil
 	}
-	query := fmt.Sprintf(`SELECT %s, %s, ROW(`+alias+`.*)::text COLLATE "C", coalesce(%s = %s, false),
+	query := fmt.Sprintf(`SELECT %s, %s, %s::text COLLATE "C", coalesce(%s = %s, false),
 		format('tableoid = %%L AND ctid = %%L AND xmin = %%L', `+alias+`.tableoid, `+alias+`.ctid, `+alias+`.xmin) %s ORDER BY 3`,
-		side.GetKeySQL(side.Key), getValuesSQL(current.table, side), side.GetOwnerExpression(alias), pg.QuoteLiteral(side.Tenant), side.GetKeysSQL(current.listKeys()))
+		side.GetKeySQL(side.Key), getValuesSQL(current.table, side), side.GetStoredRowSQL(alias), side.GetOwnerExpression(alias), pg.QuoteLiteral(side.Tenant), side.GetKeysSQL(current.listKeys()))
 	var values rowValues
 	var text, version string
 	var isOfTenant bool
