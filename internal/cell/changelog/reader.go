@@ -43,6 +43,8 @@ type Reader struct {
 	markers     *markers
 	urgentCount atomic.Int32
 	retainedWAL atomic.Int64
+	// silence belongs to sendFeedback.
+	silence streamSilence
 
 	// spoolMutex serializes the movement of entries from memory to the spool.
 	spoolMutex sync.Mutex
@@ -95,6 +97,9 @@ func (reader *Reader) openStream(ctx context.Context, conn *pgx.Conn, dsn domain
 	}
 	slotName, err := takeOverSlot(ctx, conn)
 	if err != nil {
+		return err
+	}
+	if err := checkFreeSender(ctx, conn); err != nil {
 		return err
 	}
 	access, err := pg.ReadSlotAccess(ctx, conn)
@@ -178,7 +183,10 @@ func (reader *Reader) recordPosition(ctx context.Context) error {
 		return errors.New("synchronous_standby_names matches this reader: list the standbys by name, or use ANY")
 	}
 	reader.retainedWAL.Store(retainedBytes)
-	return reader.stream.acknowledgePosition(position)
+	if err := reader.checkSilence(ctx); err != nil {
+		return err
+	}
+	return reader.stream.acknowledgePosition(position, reader.silence.intervalCount > 0)
 }
 
 // runPeriodically calls step, under controlTimeout, until it fails or ctx ends.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -24,21 +25,26 @@ import (
 type stream struct {
 	conn     net.Conn
 	frontend *pgproto3.Frontend
+	// readCount is incremented before and after each read of the socket, so it is odd while the stream waits for the server.
+	readCount *atomic.Int64
 }
 
 // batchingReader pauses after a short read. A walsender that has to wake its client for
 // every message spends most of its time in send().
 type batchingReader struct {
-	source   io.Reader
-	isUrgent func() bool
-	wasShort bool
+	source    io.Reader
+	isUrgent  func() bool
+	wasShort  bool
+	readCount *atomic.Int64
 }
 
 func (reader *batchingReader) Read(buffer []byte) (int, error) {
 	if reader.wasShort && !reader.isUrgent() {
 		time.Sleep(time.Millisecond)
 	}
+	reader.readCount.Add(1)
 	count, err := reader.source.Read(buffer)
+	reader.readCount.Add(1)
 	reader.wasShort = count < 4096
 	return count, err
 }
@@ -61,12 +67,14 @@ func startStream(ctx context.Context, dsn domain.DSN, access pg.SlotAccess, slot
 	}
 	config.RuntimeParams["replication"] = "database"
 	dialSocket := config.DialFunc
+	var readCount *atomic.Int64 // It belongs to the last socket.
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := dialSocket(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return batchingConn{socket, bufio.NewReaderSize(&batchingReader{source: socket, isUrgent: isUrgent}, 256<<10)}, nil
+		readCount = &atomic.Int64{}
+		return batchingConn{socket, bufio.NewReaderSize(&batchingReader{source: socket, isUrgent: isUrgent, readCount: readCount}, 256<<10)}, nil
 	}
 	conn, err := access.OpenSession(ctx, &config.Config)
 	if err != nil {
@@ -81,7 +89,7 @@ func startStream(ctx context.Context, dsn domain.DSN, access pg.SlotAccess, slot
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start replication: %w", err), conn.Conn().Close())
 	}
-	return &stream{conn: conn.Conn(), frontend: conn.Frontend()}, nil
+	return &stream{conn: conn.Conn(), frontend: conn.Frontend(), readCount: readCount}, nil
 }
 
 // receiveMessage returns the next pgoutput message, or nil and the position of a keepalive.
@@ -113,12 +121,15 @@ func (stream *stream) receiveMessage(isInSegment bool) (pglogrepl.Message, pglog
 }
 
 // acknowledgePosition releases the log before position. Zero only keeps the connection alive.
-func (stream *stream) acknowledgePosition(position pglogrepl.LSN) error {
+func (stream *stream) acknowledgePosition(position pglogrepl.LSN, requestsReply bool) error {
 	update := []byte{pglogrepl.StandbyStatusUpdateByteID}
 	for range 3 { // written, flushed, applied
 		update = binary.BigEndian.AppendUint64(update, uint64(position))
 	}
 	update = append(update, make([]byte, 9)...) // client time, reply request
+	if requestsReply {
+		update[len(update)-1] = 1
+	}
 	encoded, err := (&pgproto3.CopyData{Data: update}).Encode(nil)
 	if err != nil {
 		return err
