@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -20,6 +21,9 @@ import (
 	"github.com/cellshift/cellshift/internal/util/errgroup"
 	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
+
+// logReleaseTimeout ends the wait for a dropped connection. The deletion of a large spool continues in the next try.
+const logReleaseTimeout = 2 * time.Minute
 
 // cleanUp is one try of an abort or a purge. In an abort, neither cell waits for the other.
 func (job *job) cleanUp(ctx context.Context, current *assignment) error {
@@ -102,21 +106,27 @@ func checkOwnerStandbys(ctx context.Context, conn *pgx.Conn, current *assignment
 }
 
 func (job *job) endExport(ctx context.Context, dsn domain.DSN, releasesLog bool) error {
-	ctx, cancel := context.WithTimeout(ctx, cells.HealthTimeout)
+	healthContext, cancel := context.WithTimeout(ctx, cells.HealthTimeout)
 	defer cancel()
-	conn, err := pg.Connect(ctx, dsn)
+	conn, err := pg.Connect(healthContext, dsn)
 	if err != nil {
 		return err
 	}
 	defer pg.Close(conn)
 	failpoint.Reach("cleanup/before-end-export")
-	if err := fence.EndExport(ctx, conn, job.lease); err != nil {
+	if err := fence.EndExport(healthContext, conn, job.lease); err != nil {
 		return fmt.Errorf("end export: %w", err)
 	}
 	failpoint.Reach("cleanup/after-end-export")
 	if !releasesLog {
 		return nil
 	}
+	ctx, cancel = context.WithTimeout(ctx, logReleaseTimeout)
+	defer cancel()
+	return pg.RunOnPrimary(ctx, dsn, conn, func(ctx context.Context, _ pg.Identity) error { return job.releaseLog(ctx, conn) })
+}
+
+func (job *job) releaseLog(ctx context.Context, conn *pgx.Conn) error {
 	if err := cleanup.ClearRecords(ctx, conn, job.lease.Tenant); err != nil {
 		return err
 	}
@@ -140,9 +150,15 @@ func (job *job) endImport(ctx context.Context, current *assignment, hasLostWrite
 	}
 	defer target.Close()
 	defer target.ReleaseOrigins()
-	return pg.RunOnPrimary(ctx, target.DSN, target.Control, func(ctx context.Context, _ pg.Identity) error {
+	if err := job.crashes.beginRun(ctx, target); err != nil {
+		return err
+	}
+	start := time.Now()
+	err = pg.RunOnPrimary(ctx, target.DSN, target.Control, func(ctx context.Context, _ pg.Identity) error {
 		return job.takeOverAndRemoveCopy(ctx, target, current, hasLostWrites)
 	})
+	job.crashes.endRun(runOutcome{err: err, duration: time.Since(start), stepCount: job.status.RowsDeleted.Load()})
+	return err
 }
 
 func (job *job) takeOverAndRemoveCopy(ctx context.Context, target *cells.Endpoint, current *assignment, hasLostWrites bool) error {
@@ -208,7 +224,7 @@ func (job *job) removeCopy(ctx context.Context, target *cells.Endpoint, deletesR
 		if _, err := fence.ClearCascadedChanges(ctx, target.Control, job.lease); err != nil {
 			return err
 		}
-		if err := target.CheckCatalog(ctx); err != nil { // The cleared changes can be in a new table.
+		if err := target.CheckDefinitions(ctx); err != nil { // The cleared changes can be in a new table.
 			return err
 		}
 		if err := job.preserveUnauditedRows(ctx, target, deletion, hasLostWrites); err != nil {

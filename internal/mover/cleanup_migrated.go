@@ -24,7 +24,7 @@ func (job *job) preserveUnauditedRows(ctx context.Context, target *cells.Endpoin
 	if err != nil || len(writes) == 0 && !hasLostWrites {
 		return err
 	}
-	if err := target.CheckCatalog(ctx); err != nil { // The writes can be in a new table.
+	if err := target.CheckDefinitions(ctx); err != nil { // The writes can be in a new table.
 		return err
 	}
 	current := job.assignment.Load()

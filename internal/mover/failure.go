@@ -68,6 +68,12 @@ func (classifier *errorClassifier) classifyError(err error, progress *cellshiftv
 	if errors.Is(err, remap.ErrImpossible) {
 		return fmt.Errorf("%w: %w", transfer.ErrUnmovable, err)
 	}
+	if crash, isCrash := errors.AsType[*cellCrashError](err); isCrash {
+		if crash.count >= maxCellCrashCount && !crash.isCurrent {
+			return fmt.Errorf("%w: %w", transfer.ErrUnmovable, err)
+		}
+		return err
+	}
 	if isWaitedFor(err) {
 		// The time of the wait counts for no error, except for a full disk, which also crashes its server.
 		maps.DeleteFunc(classifier.series, func(kind errorKind, _ errorSeries) bool { return kind.code != pgerrcode.DiskFull })

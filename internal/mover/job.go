@@ -54,6 +54,9 @@ type job struct {
 	status     progress.Status
 	// isQueued is true while the job waits for capacity on a cell.
 	isQueued atomic.Bool
+	// These belong to the current try.
+	crashes          cellCrashCounter
+	nextSpoolCheckAt time.Time
 
 	mutex sync.Mutex
 	// interrupt cancels the current try, and is nil between tries. applyLimits updates the try's throttle.
@@ -206,6 +209,9 @@ func (job *job) retryWork(ctx context.Context, work func(context.Context, *assig
 			retryIndex = 0
 		}
 		delay := backoff.GetDelay(minRetryDelay, maxRetryDelay, retryIndex)
+		if crash, isCrash := errors.AsType[*cellCrashError](err); isCrash {
+			delay = crash.getDelay()
+		}
 		level := slog.LevelWarn
 		if errors.Is(err, catalog.ErrChanged) {
 			level = slog.LevelInfo

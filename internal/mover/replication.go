@@ -54,8 +54,9 @@ func (job *job) replicateTenant(ctx context.Context) error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		defer context.AfterFunc(reader.GetLifetime(), func() { cancel(context.Cause(reader.GetLifetime())) })()
+		defer runInBackground(ctx, func(ctx context.Context) { job.watchSlotHolder(ctx, reader) })()
 		if current.GetPaused() {
-			return job.waitWhilePaused(ctx)
+			return job.limitSpoolDuring(ctx, reader, func() error { return job.waitWhilePaused(ctx) })
 		}
 		job.injectDefects(ctx)
 		if err := job.connectAndRun(ctx, replication, current, reader); err != nil {
@@ -78,13 +79,18 @@ func (job *job) newReplication() *replicate.Replication {
 }
 
 func (job *job) connectAndRun(ctx context.Context, replication *replicate.Replication, current *assignment, reader *changelog.Reader) error {
-	release, err := job.waitForCapacity(ctx, current, current.GetSource(), current.GetTarget())
-	if err != nil {
+	var release func()
+	if err := job.limitSpoolDuring(ctx, reader, func() (err error) {
+		release, err = job.waitForCapacity(ctx, current, current.GetSource(), current.GetTarget())
+		return err
+	}); err != nil {
+		job.limitSpool(ctx, reader)
 		return err
 	}
 	defer release()
 	source, target, err := job.openEndpoints(ctx, current)
 	if err != nil {
+		job.limitSpool(ctx, reader)
 		return err
 	}
 	defer source.Close()
@@ -94,7 +100,14 @@ func (job *job) connectAndRun(ctx context.Context, replication *replicate.Replic
 		reader.Fail(fmt.Errorf("the primary of %s changed from timeline %s to %s", source.Name, reader.Identity, source.Identity))
 		return context.Cause(reader.GetLifetime())
 	}
+	if err := job.crashes.beginRun(ctx, source, target); err != nil {
+		return err
+	}
+	start := time.Now()
 	err = replication.Run(ctx, current.GetReplication(), replicate.Connections{Source: source, Target: target, Reader: reader, Throttle: job.startThrottle(source, target)})
+	progress := job.getProgress()
+	isCurrent := progress.GetVerification() != nil && job.status.GetSyncedAt().After(start)
+	job.crashes.endRun(runOutcome{err: cmp.Or(context.Cause(ctx), err), duration: time.Since(start), stepCount: countSteps(progress), isCurrent: isCurrent})
 	// A committed cutover usually revokes the job before Run returns.
 	if cause := context.Cause(ctx); err == nil || errors.Is(cause, errReassigned) || errors.Is(cause, context.Canceled) {
 		source.KeepControl()

@@ -17,15 +17,20 @@ import (
 
 const slotBlockerInterval = 500 * time.Millisecond
 
-// slotBlockerSQL describes the transaction that the slot's creation waits for. It can be in any database of the server.
-const slotBlockerSQL = `
-	SELECT holder.virtualtransaction, CASE WHEN holder.pid IS NULL THEN format('prepared transaction %L in database %s', gid, prepared.database)
-		ELSE format('transaction of pid %s (role %s, application "%s") in database %s', holder.pid, usename, application_name, datname) END
-	FROM pg_replication_slots JOIN pg_locks AS waiter ON waiter.pid = active_pid AND NOT waiter.granted
-		JOIN pg_locks AS holder ON holder.transactionid = waiter.transactionid AND holder.granted
+const (
+	// holderColumnsSQL and holderJoinsSQL yield the fence.Transaction of the row of pg_locks that is called holder, for the cell's slot.
+	holderColumnsSQL = `holder.virtualtransaction, CASE WHEN holder.pid IS NULL THEN format('prepared transaction %L in database %s', gid, prepared.database)
+		ELSE format('transaction of pid %s (role %s, application "%s") in database %s', holder.pid, usename, application_name, datname) END`
+	holderJoinsSQL = `
 		LEFT JOIN pg_stat_activity AS activity ON activity.pid = holder.pid
 		LEFT JOIN pg_prepared_xacts AS prepared ON prepared.transaction = holder.transactionid
 	WHERE slot_name = ` + slotNameSQL
+)
+
+// slotBlockerSQL describes the transaction that the slot's creation waits for. It can be in any database of the server.
+const slotBlockerSQL = `SELECT ` + holderColumnsSQL + `
+	FROM pg_replication_slots JOIN pg_locks AS waiter ON waiter.pid = active_pid AND NOT waiter.granted
+		JOIN pg_locks AS holder ON holder.transactionid = waiter.transactionid AND holder.granted` + holderJoinsSQL
 
 // WatchSlotCreation runs create, which can wait for the creation of cell's slot. Meanwhile it passes the transaction that delays
 // the slot to setWaitingFor, and to the fence.WaitLimit of ctx. It connects only if create takes longer than slotBlockerInterval.

@@ -16,6 +16,7 @@ import (
 	"github.com/cellshift/cellshift/internal/preflight"
 	"github.com/cellshift/cellshift/internal/schema/catalog"
 	"github.com/cellshift/cellshift/internal/tenancy"
+	"github.com/cellshift/cellshift/internal/util/failpoint"
 )
 
 const (
@@ -90,15 +91,28 @@ func (endpoint *Endpoint) checkCatalogUnlessRecent(ctx context.Context) error {
 	return runUnlessRecent(ctx, &endpoint.loaded.checkedAt, healthInterval/2, func() error { return endpoint.CheckCatalog(ctx) })
 }
 
-// WatchCatalog runs CheckCatalog until it fails.
+// CheckDefinitions is CheckCatalog for a cleanup. That finds its rows by key in the end, so no TRUNCATE or VACUUM FULL affects it.
+func (endpoint *Endpoint) CheckDefinitions(ctx context.Context) error {
+	return ignoreRewrite(endpoint.CheckCatalog(ctx))
+}
+
+func ignoreRewrite(checkErr error) error {
+	if _, isRewritten := errors.AsType[*catalog.RewrittenError](checkErr); isRewritten {
+		return nil
+	}
+	return checkErr
+}
+
+// WatchCatalog runs CheckDefinitions until it fails.
 func (endpoint *Endpoint) WatchCatalog(ctx context.Context) error {
 	for {
 		if err := pg.Sleep(ctx, healthInterval); err != nil {
 			return err
 		}
-		if err := endpoint.checkCatalogUnlessRecent(ctx); err != nil {
+		if err := ignoreRewrite(endpoint.checkCatalogUnlessRecent(ctx)); err != nil {
 			return err
 		}
+		failpoint.Reach("cleanup/after-catalog-check")
 	}
 }
 

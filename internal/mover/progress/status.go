@@ -28,7 +28,9 @@ type Status struct {
 	mutex      sync.Mutex
 	waitingFor string
 	gate       string
-	retry      retry
+	// slotWait is shown beside waitingFor.
+	slotWait string
+	retry    retry
 	// syncedAt is when the snapshot of the last complete round was taken.
 	syncedAt time.Time
 	reader   *changelog.Reader
@@ -63,6 +65,11 @@ func (status *Status) updateFields(change func()) {
 // SetWaitingFor sets the reason for which the job waits. It is empty if there is none.
 func (status *Status) SetWaitingFor(description string) {
 	status.updateFields(func() { status.waitingFor = description })
+}
+
+// SetSlotWait describes the transaction that endangers the replication slot. It is empty if there is none.
+func (status *Status) SetSlotWait(description string) {
+	status.updateFields(func() { status.slotWait = description })
 }
 
 // SetGate sets the name of the cutover gate that is running or has not passed. It is empty if there is none.
@@ -220,5 +227,9 @@ func (status *Status) GetProgress() *cellshiftv1.Progress {
 			progress.WaitingFor = limits.Reason
 		}
 	}
+	if progress.GetWaitingFor() != "" && status.slotWait != "" {
+		progress.WaitingFor += ", and for "
+	}
+	progress.WaitingFor += status.slotWait
 	return progress
 }
