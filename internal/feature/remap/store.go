@@ -139,7 +139,8 @@ func listReservations(ctx context.Context, q pg.Querier) (map[columnID][]reserva
 }
 
 func visitMappingRows(ctx context.Context, q pg.Querier, condition string, arguments []any, visit func(columnID, reservation)) error {
-	rows, _ := q.Query(ctx, `SELECT DISTINCT table_schema, table_name, column_name, first_id, last_id, id_offset, source_cell
+	rows, _ := q.Query(ctx, `SELECT DISTINCT table_schema, table_name, column_name, first_id, last_id,
+			CASE WHEN cellshift.is_dropped_table(table_schema, table_name) THEN 0 ELSE id_offset END AS id_offset, source_cell
 		FROM cellshift.key_mapping WHERE `+condition+` ORDER BY id_offset DESC`, arguments...)
 	var table tenancy.TableName
 	var columnName string

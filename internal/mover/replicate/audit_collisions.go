@@ -5,6 +5,7 @@ import (
 
 	cellshiftv1 "github.com/cellshift/cellshift/api/cellshift/v1"
 	"github.com/cellshift/cellshift/internal/data/transfer"
+	"github.com/cellshift/cellshift/internal/mover/copyaudit"
 )
 
 // settleReferences is Applier.SettleReferences, except that a colliding row only counts as missing while a reverse job's copy audit needs the rounds.
@@ -20,14 +21,15 @@ func (rounds *roundApplier) settleReferences(ctx context.Context) (missing strin
 // difference counts as explained, so a comparison without rounds preserves all that the audit would.
 func (auditor *auditor) finishAuditWithoutRounds(ctx context.Context, cause string) error {
 	audit := auditor.specification.GetCopyAudit()
-	if auditor.copyAudit == nil || !auditor.GetSpecification().GetIsReverse() || !audit.GetHasLogGap() || audit.GetRestoration() != nil ||
+	if auditor.applier == nil || !auditor.GetSpecification().GetIsReverse() || !audit.GetHasLogGap() || audit.GetRestoration() != nil ||
 		audit.GetState() != cellshiftv1.CopyAuditState_COPY_AUDIT_STATE_RUNNING {
 		return nil
 	}
 	if err := auditor.preserveDifferingRows(ctx); err != nil {
 		return err
 	}
-	result, err := auditor.copyAudit.ReadResult(ctx)
+	// A step of the start can fail before run.copyAudit exists.
+	result, err := (&copyaudit.Audit{Applier: auditor.applier, Request: audit.GetRequest()}).ReadResult(ctx)
 	if err != nil {
 		return err
 	}

@@ -149,6 +149,8 @@ func (replication *Replication) Run(ctx context.Context, specification *cellshif
 		return cmp.Or(run.auditor.finishAuditWithoutRounds(jobContext, "a row of the owner collides on the old cell"), err)
 	case errors.Is(err, errTargetFull):
 		return cmp.Or(run.auditor.finishAuditWithoutRounds(jobContext, "the old cell has no space for the owner's changes"), err)
+	case errors.Is(err, transfer.ErrUnmovable) || remap.DescribeUnmappableKey(err) != "":
+		return cmp.Or(run.auditor.finishAuditWithoutRounds(jobContext, "a change of the owner cannot be applied to the old cell"), err)
 	}
 	return err
 }
