@@ -51,7 +51,7 @@ func BenchmarkMoveSetup(b *testing.B) {
 			b.Run("check-order", func(b *testing.B) {
 				conn, otherConn := pgtest.Connect(b, request.Source), pgtest.Connect(b, request.Source)
 				for b.Loop() {
-					require.NoError(b, idrange.CheckOrder(b.Context(), conn, otherConn))
+					require.NoError(b, idrange.CheckOrder(b.Context(), conn, otherConn, nil))
 				}
 			})
 		})

@@ -25,6 +25,15 @@ func CheckFirstIDRanges(ctx context.Context, store idrange.Store, name domain.Ce
 }
 
 func checkRemainingRanges(ctx context.Context, store idrange.Store, name domain.CellName, dsn domain.DSN, schema *tenancy.Schema) ([]*problem, error) {
+	exceedingNames, err := idrange.ListSequencesBeyondCommonLimit(ctx, store, name, dsn, schema)
+	if err != nil {
+		return nil, err
+	}
+	if len(exceedingNames) > 0 {
+		return []*problem{newBlocker("sequences",
+			fmt.Sprintf("on cell %s, the values of %s lie above the limit of another cell, which would get no further share", name, strings.Join(exceedingNames, ", ")),
+			"give each such sequence and its columns the same range on every cell, as with ALTER SEQUENCE ... NO MAXVALUE, and repeat the command after 10 s; shares keep the cells' IDs apart")}, nil
+	}
 	exhaustedNames, err := idrange.ListExhaustedSequences(ctx, store, name, dsn, schema)
 	if err != nil {
 		return nil, err

@@ -5,12 +5,12 @@
 **Cause.** The ledger's entries are keyed by the sequence's name, and linked by the column's. Both changed, so the new entry knew only the first cell's position.
 
 **Fix.** `cellshift.sequence_limit`, which follows a renaming, records the name under which the share was granted. The new entry starts above the former one, and both advance together while other cells use the old name.
-The link ends when another sequence takes that name, or else the archives of a rotated table would consume one range.
+If another sequence takes that name, the link ends once every cell has migrated, or else the archives of a rotated table would consume one range.
 
 Finding the former name by equal limits was rejected by reasoning: most sequences of a cell have equal shares, so `SET SCHEMA` would link all of them.
 
 **Cost.** One `UPDATE` of one row in each grant.
 
-**Not covered.** If the migration also reuses the old name, a cell that has not migrated yet can get an overlapping share, should it need a new one before its turn.
+At first the link ended as soon as one cell had reused the name. A review found that a cell that had not migrated yet could then get an overlapping share.
 
-**Test.** `TestRenamingOfTableAndSequenceGrantsNoRangeTwice`.
+**Tests.** `TestRenamingOfTableAndSequenceGrantsNoRangeTwice`, `TestRenamingThatReusesTheNameGrantsNoRangeTwice`.

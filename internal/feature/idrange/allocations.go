@@ -1,6 +1,7 @@
 package idrange
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/fnv"
@@ -32,6 +33,8 @@ const (
 	maxIDRangeDivisor       = 8
 	// A sequence with less than 1/exhaustionDivisor of its range left is exhausted for a cell that has no range of it.
 	exhaustionDivisor = 64
+	// knownCellExhaustionDivisor applies to a registered cell, which can no longer be refused, and would repeat the others' IDs.
+	knownCellExhaustionDivisor = 1 << 16
 	// A guessed limit applies while more than 1/guessedLimitDivisor of its range is left, and moves may use all but 1/guessedOrderDivisor.
 	guessedLimitDivisor = 1024
 	guessedOrderDivisor = 16
@@ -50,6 +53,8 @@ type allocationTable struct {
 	Sequences   map[string]*allocationEntry `json:"sequences"`
 	// Sources has the cells whose IDs a move or its reverse replication may have copied.
 	Sources map[domain.CellName]sourceHistory `json:"sources,omitempty"`
+	// RemovedCells has each cell that `cell remove` has released. If it is added again, its IDs can be those of its shares.
+	RemovedCells []domain.CellName `json:"removed_cells,omitempty"`
 
 	// entriesByColumn is the index of the entries' Columns, which recordColumns builds.
 	entriesByColumn map[columnKey][]*allocationEntry
@@ -58,11 +63,15 @@ type allocationTable struct {
 type allocationEntry struct {
 	// Base is above every known ID that was not issued from a share. Shares below it are invalid.
 	Base ordinal `json:"base"`
+	// RemapBase is Base before the raises that only the IDs of shares have caused, or zero if there was none. A remap shifts the IDs below it.
+	RemapBase ordinal `json:"remap_base,omitempty"`
 	// High is the end of the highest range ever granted.
 	High ordinal `json:"high"`
 	// The latest grant, which is repeated for a concurrent or retried request.
 	GrantRequest uint64  `json:"grant_request,omitempty"`
 	GrantFirst   ordinal `json:"grant_first,omitempty"`
+	// HasRecoveryGap is true once High has skipped the ranges of the cells that the ledger lacked.
+	HasRecoveryGap bool `json:"has_recovery_gap,omitempty"`
 	// Declared has the widest limits that the application has declared on any cell, and Lowest is the start of the lowest known share.
 	Declared *limits `json:"declared,omitempty"`
 	Lowest   ordinal `json:"lowest,omitempty"`
@@ -70,6 +79,11 @@ type allocationEntry struct {
 	Columns map[columnKey]domain.CellName `json:"columns,omitempty"`
 	// FormerName is the name from which a cell has renamed the sequence, and which the other cells may still use.
 	FormerName string `json:"former_name,omitempty"`
+	// RenamedCells has the cells that have renamed the sequence from FormerName.
+	RenamedCells []domain.CellName `json:"renamed_cells,omitempty"`
+	// CommonLimit is the last value that every cell accepts. WiderLimits has the cells that accept more, as during a migration.
+	CommonLimit ordinal                     `json:"common_limit,omitempty"`
+	WiderLimits map[domain.CellName]ordinal `json:"wider_limits,omitempty"`
 }
 
 // allocation is what the ledger decided for one cell.
@@ -133,6 +147,8 @@ func (l *allocationTable) allocateIDRanges(surveys []*survey) (allocations []all
 			entry := l.getEntry(state)
 			entry.reconcileDeclaredLimits(state)
 			state.isIDRangeCurrent = state.rangeOwner == current.holder
+			state.isKnownCell, state.isRemovedCell = isKnownCell, slices.Contains(l.RemovedCells, current.cellName)
+			l.recordCellLimit(entry, current.cellName, state.getCellLimit())
 			// A lost ledger has granted the share of an unknown cell, and this one may have granted that range again.
 			if entry.recordSequence(state, !isKnownCell && state.cellRange != cellRange{} && state.cellRange.first <= entry.High) {
 				invalidatedIDRanges = true
@@ -142,6 +158,7 @@ func (l *allocationTable) allocateIDRanges(surveys []*survey) (allocations []all
 			}
 			l.synchronizeEntries(state)
 		}
+		l.recordAbsentSequences(current)
 	}
 	lowerBounds, columnBounds := map[sequenceKey]ordinal{}, map[columnKey]ordinal{}
 	for _, current := range surveys {
@@ -164,6 +181,9 @@ func (l *allocationTable) allocateIDRanges(surveys []*survey) (allocations []all
 			if !needsGrant {
 				result.retained = append(result.retained, state)
 			} else if !state.isBlocked {
+				if l.lacksKnownCells(current) {
+					entry.skipUnknownRanges(state)
+				}
 				if granted, isGranted := entry.grantIDRange(state, lowerBound, hashRequest(current, state)); isGranted {
 					owned = granted
 					l.synchronizeEntries(state)
@@ -266,15 +286,16 @@ func (e *allocationEntry) recordLowest(first ordinal) {
 // returns true if that invalidates a granted range.
 func (e *allocationEntry) recordSequence(state *sequence, isIDRangeContested bool) bool {
 	// A ledger that was restored from a backup learns of later grants here.
-	e.Base = max(e.Base, state.cellRange.base)
+	e.raiseBase(state.cellRange.base, state.cellRange.remapBase)
 	e.raiseHigh(state.cellRange.last)
 
 	// Rows of other cells' shares arrive by moves, so a high ID alone does not prove an explicit one.
 	var unmanaged ordinal
-	if isIDRangeContested || !state.cellRange.contains(state.position) {
+	hasRenamedShare := state.hasRenamedShare() && state.actual.Last <= e.High
+	if isIDRangeContested || !state.cellRange.contains(state.position) && !hasRenamedShare {
 		unmanaged = state.position
 	}
-	if isIDRangeContested || state.highestID > e.High || state.isIDRangeOccupied || state.cellRange == (cellRange{}) {
+	if isIDRangeContested || state.highestID > e.High || state.isIDRangeOccupied || state.cellRange == (cellRange{}) && !hasRenamedShare {
 		unmanaged = max(unmanaged, state.highestID)
 	}
 	if unmanaged == 0 {
@@ -283,6 +304,7 @@ func (e *allocationEntry) recordSequence(state *sequence, isIDRangeContested boo
 
 	hadGrants := e.hasGrants()
 	previousBase := e.Base
+	isFromShares := hadGrants && !state.isIDRangeOccupied && (unmanaged <= e.High && (state.hasRange() || state.isRemovedCell) || !state.isKnownCell && state.hasRange())
 	e.raiseHigh(unmanaged)
 	remaining := getDistance(unmanaged, e.getLimit(state))
 	gap := remaining / narrowGapDivisor
@@ -290,7 +312,11 @@ func (e *allocationEntry) recordSequence(state *sequence, isIDRangeContested boo
 		gap = max(minWideGap, min(getDistance(state.declared.Start, unmanaged), maxWideGap/wideGapFactor)*wideGapFactor)
 	}
 	if unmanaged+gap/2 > e.Base {
-		e.Base = unmanaged + gap
+		remapBase := unmanaged + gap
+		if isFromShares {
+			remapBase = 0
+		}
+		e.raiseBase(unmanaged+gap, remapBase)
 		e.High = max(e.High, e.Base)
 	}
 	return hadGrants && e.Base > previousBase
@@ -300,11 +326,22 @@ func (e *allocationEntry) recordSequence(state *sequence, isIDRangeContested boo
 // The gap of recordSequence can be smaller, since only the ledger knows the integer columns that reference a bigint one.
 func (e *allocationEntry) reserveInitialRanges(state *sequence, laterCellCount int) {
 	size, maxSize := state.actual.Last-state.actual.First+1, getDistance(state.actual.Last, state.getLimit())/narrowGapDivisor
-	e.Base = max(e.Base, state.actual.Last+min(min(size, maxWideIDRangeSize)*ordinal(laterCellCount), maxSize))
+	base := state.actual.Last + min(min(size, maxWideIDRangeSize)*ordinal(laterCellCount), maxSize)
+	e.raiseBase(base, base)
 	e.raiseHigh(e.Base)
 }
 
 func (e *allocationEntry) hasGrants() bool { return e.High > e.Base }
+
+func (e *allocationEntry) getRemapBase() ordinal { return cmp.Or(e.RemapBase, e.Base) }
+
+// raiseBase lowers neither value.
+func (e *allocationEntry) raiseBase(base, remapBase ordinal) {
+	e.Base, e.RemapBase = max(e.Base, base), max(e.getRemapBase(), remapBase)
+	if e.RemapBase >= e.Base {
+		e.RemapBase = 0
+	}
+}
 
 // raiseHigh also ends the repetition of the latest grant, whose range ends at High.
 func (e *allocationEntry) raiseHigh(high ordinal) {
@@ -316,17 +353,21 @@ func (e *allocationEntry) raiseHigh(high ordinal) {
 // getKnownLimit ignores the guessed limit, and an inferred one that existing IDs already contradict.
 func (e *allocationEntry) getKnownLimit(state *sequence) ordinal {
 	if max(e.High, state.position) <= state.inferredLimit {
-		return min(state.getLimit(), state.getDependentLimit(), state.inferredLimit)
+		return state.getCellLimit()
 	}
 	return min(state.getLimit(), state.getDependentLimit())
 }
 
-// getLimit also applies the guessed limit, until shortly before it would deny a share.
+// getLimit also applies the guessed limit and that of the other cells, until shortly before they would deny a share.
 func (e *allocationEntry) getLimit(state *sequence) ordinal {
+	limit := e.getKnownLimit(state)
 	if e.hasRoomBelowGuessedLimit(state, guessedLimitDivisor) {
-		return min(e.getKnownLimit(state), state.guessedLimit)
+		limit = min(limit, state.guessedLimit)
 	}
-	return e.getKnownLimit(state)
+	if e.hasRoomBelowCommonLimit(state) {
+		limit = min(limit, e.CommonLimit)
+	}
+	return limit
 }
 
 func (e *allocationEntry) hasRoomBelowGuessedLimit(state *sequence, divisor ordinal) bool {
@@ -364,17 +405,21 @@ func (e *allocationEntry) isIDRangeValid(state *sequence, lowerBound ordinal) bo
 // grantIDRange takes the next range. It returns false if the sequence is exhausted.
 func (e *allocationEntry) grantIDRange(state *sequence, lowerBound ordinal, request uint64) (cellRange, bool) {
 	if e.GrantRequest == request && e.GrantFirst > max(e.Base, lowerBound, state.position) {
-		return cellRange{e.GrantFirst, e.High, e.Base}, true
+		return cellRange{e.GrantFirst, e.High, e.Base, e.getRemapBase()}, true
 	}
 	limit := e.getKnownLimit(state)
 	remaining := getDistance(e.High, limit)
 	// A cell with ample room of its own is not made to overflow early because of another cell's IDs.
-	isExhausted := !state.hasRange() && remaining < getDistance(state.declared.Start, limit)/exhaustionDivisor && remaining < getDistance(state.position, limit)/2
+	divisor := ordinal(exhaustionDivisor)
+	if state.isKnownCell {
+		divisor = knownCellExhaustionDivisor
+	}
+	isExhausted := !state.hasRange() && remaining < getDistance(state.declared.Start, limit)/divisor && remaining < getDistance(state.position, limit)/2
 	size := e.getIDRangeSize(state)
 	if (isExhausted && !e.isWide(state)) || size/state.step < minStepCount {
 		return cellRange{}, false
 	}
-	granted := cellRange{e.High + 1, e.High + size, e.Base}
+	granted := cellRange{e.High + 1, e.High + size, e.Base, e.getRemapBase()}
 	e.GrantRequest, e.GrantFirst = request, granted.first
 	if state.cellRange.last == e.High && e.isIDRangeValid(state, lowerBound) {
 		granted.first = state.cellRange.first
@@ -395,6 +440,8 @@ func (e *allocationEntry) getIDRangeSize(state *sequence) ordinal {
 	consumed := getDistance(state.declared.Start, state.position)
 	if state.cellRange.contains(state.position) {
 		consumed = state.position - state.cellRange.first
+	} else if state.hasAppliedLimits {
+		consumed = getDistance(state.actual.First, state.position)
 	}
 	doubled := 2 * min(max(consumed, state.demand), maxWideIDRangeSize/2)
 	remaining := e.getRemaining(state)

@@ -41,9 +41,9 @@ const idRangeLockKey = 0x63656c6c5f736571 // "cell_seq"
 
 // storeIDRangeSQL stores a share if it ends above the stored one, so a delayed call has no effect.
 const storeIDRangeSQL = `
-	INSERT INTO cellshift.sequence_share AS stored (sequence_name, is_descending, holder, first_value, last_value, base_value, is_ordered) VALUES (%s, %t, %s, %d, %d, %d, %t)
+	INSERT INTO cellshift.sequence_share AS stored (sequence_name, is_descending, holder, first_value, last_value, base_value, remap_base_value, is_ordered) VALUES (%s, %t, %s, %d, %d, %d, %d, %t)
 	ON CONFLICT (sequence_name, is_descending) DO UPDATE
-	SET holder = excluded.holder, first_value = excluded.first_value, last_value = excluded.last_value, base_value = excluded.base_value
+	SET holder = excluded.holder, first_value = excluded.first_value, last_value = excluded.last_value, base_value = excluded.base_value, remap_base_value = excluded.remap_base_value
 	WHERE CASE WHEN stored.is_descending THEN excluded.last_value < stored.last_value ELSE excluded.last_value > stored.last_value END;`
 
 // listChanges returns what makes the limits of the cell's sequences those of decided.
@@ -51,7 +51,8 @@ func (decided allocation) listChanges(current *survey) (changes []limitChange) {
 	for _, granted := range decided.grants {
 		state := granted.sequence
 		storeSQL := fmt.Sprintf(storeIDRangeSQL, pg.QuoteLiteral(state.name), state.isDescending, pg.QuoteLiteral(current.holder),
-			state.toValue(granted.cellRange.first), state.toValue(granted.cellRange.last), state.toValue(granted.cellRange.base), slices.Contains(decided.orderedNames, state.name))
+			state.toValue(granted.cellRange.first), state.toValue(granted.cellRange.last), state.toValue(granted.cellRange.base), state.toValue(granted.cellRange.remapBase),
+			slices.Contains(decided.orderedNames, state.name))
 		changes = append(changes, limitChange{state.name, state.needsUrgentGrant(), storeSQL + state.formatIDRangeLimits()})
 	}
 	for _, state := range decided.retained {

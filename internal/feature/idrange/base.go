@@ -10,6 +10,9 @@ import (
 	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
+// remapBaseSQL reads a row s of cellshift.sequence_share, which lacks that column until the cell's objects are upgraded.
+const remapBaseSQL = `coalesce((to_jsonb(s) ->> 'remap_base_value')::bigint, s.base_value)`
+
 // Column names a column of a table.
 type Column struct {
 	Table tenancy.TableName
@@ -20,7 +23,7 @@ type Column struct {
 // a value up to which no share will ever issue IDs.
 func ListIDRangeBases(ctx context.Context, q pg.Querier) (map[Column]int64, error) {
 	rows, _ := q.Query(ctx, sequenceUseSQL+`
-		SELECT n.nspname, c.relname, a.attname, s.base_value
+		SELECT n.nspname, c.relname, a.attname, `+remapBaseSQL+`
 		FROM cellshift.sequence_share s
 		JOIN sequence_use u ON u.sequence_oid = to_regclass(s.sequence_name)
 		JOIN pg_attribute a ON a.attrelid = u.table_oid AND a.attnum = u.column_number

@@ -46,7 +46,7 @@ func (l *allocationTable) recordColumns(current *survey) (invalidatedIDRanges bo
 		entry, linked := l.getEntry(state), l.listLinkedEntries(state)
 		if hasNewColumn[state] && entry.hasGrants() && slices.ContainsFunc(linked, (*allocationEntry).hasGrants) {
 			for _, overlapping := range append(linked, entry) {
-				overlapping.Base = overlapping.High
+				overlapping.raiseBase(overlapping.High, overlapping.High)
 			}
 			invalidatedIDRanges = true
 		}
@@ -69,12 +69,12 @@ func (l *allocationTable) synchronizeEntries(state *sequence) {
 	if former := l.findFormerEntry(state); former != nil {
 		entries = append(entries, former)
 	}
-	var base, high ordinal
+	var base, remapBase, high ordinal
 	for _, entry := range entries {
-		base, high = max(base, entry.Base), max(high, entry.High)
+		base, remapBase, high = max(base, entry.Base), max(remapBase, entry.getRemapBase()), max(high, entry.High)
 	}
 	for _, entry := range entries {
-		entry.Base = base
+		entry.raiseBase(base, remapBase)
 		entry.raiseHigh(high)
 	}
 }

@@ -27,7 +27,7 @@ func TestDifferentlyNamedSequencesAreDisjointAndOrdered(t *testing.T) {
 
 			source, target := pgtest.Connect(t, f.cells["b"]), pgtest.Connect(t, f.cells["a"])
 			f.prepareMove("b", "a")
-			require.NoError(t, CheckOrder(t.Context(), source, target))
+			require.NoError(t, CheckOrder(t.Context(), source, target, nil))
 			require.Less(t, f.insertRow("b", "items"), f.insertRow("a", "items"))
 			require.Less(t, f.insertRow("b", "notes"), f.insertRow("a", "notes"))
 
@@ -37,7 +37,7 @@ func TestDifferentlyNamedSequencesAreDisjointAndOrdered(t *testing.T) {
 			require.Equal(t, expectedAllocations, string(f.store.Value))
 
 			f.execSQL("a", `ALTER SEQUENCE old_id_seq NO MINVALUE RESTART 1`)
-			require.ErrorIs(t, CheckOrder(t.Context(), source, target), ErrOutOfOrder)
+			require.ErrorIs(t, CheckOrder(t.Context(), source, target, nil), ErrOutOfOrder)
 		})
 	}
 }

@@ -64,7 +64,7 @@ func RecordIDRanges(ctx context.Context, store Store, cellName domain.CellName, 
 	return updateAllocations(ctx, store, func(current *allocationTable) {
 		// The backup's latest grants may since have been used and replaced.
 		for _, entry := range current.Sequences {
-			entry.GrantRequest, entry.GrantFirst = 0, 0
+			entry.GrantRequest, entry.GrantFirst, entry.HasRecoveryGap = 0, 0, false
 		}
 		current.recordColumns(surveyed)
 		current.recordRenamings(surveyed)
@@ -87,7 +87,12 @@ func ReleaseCell(ctx context.Context, store Store, cellName domain.CellName, dsn
 	if err != nil {
 		return fmt.Errorf("release sequence shares of cell %s: %w", cellName, err)
 	}
-	return updateAllocations(ctx, store, func(current *allocationTable) { delete(current.CellIndexes, cellName) })
+	return updateAllocations(ctx, store, func(current *allocationTable) {
+		delete(current.CellIndexes, cellName)
+		if !slices.Contains(current.RemovedCells, cellName) {
+			current.RemovedCells = append(current.RemovedCells, cellName)
+		}
+	})
 }
 
 type allocator struct {

@@ -236,11 +236,11 @@ func TestCheckOrderDetectsMoveIntoSource(t *testing.T) {
 	f := newFleet(t, wideDDL, "a", "b")
 	f.assignIDRanges("a", "b")
 	source, target := pgtest.Connect(t, f.cells["a"]), pgtest.Connect(t, f.cells["b"])
-	require.NoError(t, CheckOrder(t.Context(), source, target))
+	require.NoError(t, CheckOrder(t.Context(), source, target, nil))
 	f.prepareMove("b", "a")
-	require.ErrorIs(t, CheckOrder(t.Context(), source, target), ErrOutOfOrder)
+	require.ErrorIs(t, CheckOrder(t.Context(), source, target, nil), ErrOutOfOrder)
 	f.prepareMove("a", "b")
-	require.NoError(t, CheckOrder(t.Context(), source, target))
+	require.NoError(t, CheckOrder(t.Context(), source, target, nil))
 }
 
 func TestPromotedStandbyDoesNotReissueIDs(t *testing.T) {
@@ -264,7 +264,7 @@ func TestPromotedStandbyDoesNotReissueIDs(t *testing.T) {
 	_, err := server.Promote(t.Context())
 	require.NoError(t, err)
 
-	require.ErrorIs(t, CheckOrder(t.Context(), pgtest.Connect(t, f.cells["a"]), pgtest.Connect(t, f.cells["b"])), ErrOutOfOrder)
+	require.ErrorIs(t, CheckOrder(t.Context(), pgtest.Connect(t, f.cells["a"]), pgtest.Connect(t, f.cells["b"]), nil), ErrOutOfOrder)
 	f.assignIDRanges("b")
 	require.Greater(t, f.insertRow("b", "items"), lostID)
 }
@@ -285,5 +285,5 @@ func TestCheckOrderReadsPositionThatIsNotCalled(t *testing.T) {
 	f.assignIDRanges("a", "b")
 	f.execSQL("b", `SELECT setval('items_id_seq', nextval('items_id_seq') + 1, false)`)
 	f.prepareMove("a", "b")
-	require.NoError(t, CheckOrder(t.Context(), pgtest.Connect(t, f.cells["a"]), pgtest.Connect(t, f.cells["b"])))
+	require.NoError(t, CheckOrder(t.Context(), pgtest.Connect(t, f.cells["a"]), pgtest.Connect(t, f.cells["b"]), nil))
 }

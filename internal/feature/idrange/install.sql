@@ -12,6 +12,13 @@ CREATE TABLE IF NOT EXISTS cellshift.sequence_share (
     PRIMARY KEY (sequence_name, is_descending)
 );
 
+-- The highest ID that a remap may shift. It is below base_value if IDs of earlier shares have raised that. NULL stands for base_value.
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'cellshift.sequence_share'::regclass AND attname = 'remap_base_value') THEN
+        ALTER TABLE cellshift.sequence_share ADD remap_base_value bigint;
+    END IF;
+END $$;
+
 -- The columns that each share supplies, as values of columnKey. A new sequence of such a column continues the share.
 CREATE TABLE IF NOT EXISTS cellshift.sequence_column (
     column_key text PRIMARY KEY,

@@ -31,12 +31,12 @@ func TestOpenTransactionDelaysMoveWithoutLockRequestOrGrant(t *testing.T) {
 	require.ErrorIs(t, err, ErrSequenceInUse)
 	require.ErrorContains(t, err, "public.items_id_seq (pid ")
 	require.Equal(t, expectedLabelID, f.insertRow("b", "labels"))
-	require.ErrorIs(t, CheckOrder(t.Context(), source, target), ErrOutOfOrder)
+	require.ErrorIs(t, CheckOrder(t.Context(), source, target, nil), ErrOutOfOrder)
 
 	_, err = resident.Exec(t.Context(), `COMMIT`)
 	require.NoError(t, err)
 	f.prepareMove("a", "b")
-	require.NoError(t, CheckOrder(t.Context(), source, target))
+	require.NoError(t, CheckOrder(t.Context(), source, target, nil))
 	var id int64
 	require.NoError(t, resident.QueryRow(t.Context(), `SELECT nextval('items_id_seq')`).Scan(&id))
 	require.Greater(t, id, f.insertRow("a", "items"))

@@ -41,34 +41,42 @@ func ListUnorderedSequences(ctx context.Context, q pg.Querier) ([]string, error)
 }
 
 const (
+	// needsOrderSQL takes the patterns of unordered_sequences. A grant can end is_ordered after PrepareMove has checked the declarations.
+	needsOrderSQL        = `(is_ordered OR (sequence_name LIKE ANY ($1::text[])) IS NOT TRUE AND to_regclass(sequence_name) IN (SELECT relation FROM cellshift.sequence_limit))`
 	sequencePositionsSQL = `SELECT sequence_name, is_descending, cellshift.get_sequence_position(sequence)
-		FROM cellshift.sequence_share, to_regclass(sequence_name) sequence WHERE is_ordered AND sequence IS NOT NULL`
+		FROM cellshift.sequence_share, to_regclass(sequence_name) sequence WHERE sequence IS NOT NULL AND ` + needsOrderSQL
 	// columnPositionsSQL is slower, since it reads the dependencies of all sequences.
 	columnPositionsSQL = sequenceUseSQL + `
 		SELECT column_key, is_descending, cellshift.get_sequence_position(s.seqrelid)
 		FROM cellshift.sequence_share
 		JOIN sequence_use u ON u.sequence_oid = to_regclass(sequence_name)
 		JOIN pg_sequence s ON s.seqrelid = u.sequence_oid, LATERAL ` + columnKeySQL + ` AS supplied(column_key)
-		WHERE is_ordered`
+		WHERE ` + needsOrderSQL
 )
 
-// CheckOrder proves, while the tenant is frozen, that its IDs from ordered sequences will keep increasing. That
+// CheckOrder proves, while the tenant is frozen, that its IDs will keep increasing, except those of unorderedSequences that cannot. That
 // can stop being true after PrepareMove: a move into the source lifts the source's shares, and a
 // promoted standby can lack the target's. On ErrOutOfOrder, call PrepareMove again.
-func CheckOrder(ctx context.Context, source, target pg.Querier) error {
-	hasEqualNames, err := comparePositions(ctx, source, target, sequencePositionsSQL)
+func CheckOrder(ctx context.Context, source, target pg.Querier, unorderedSequences tenancy.Patterns) error {
+	hasEqualNames, err := comparePositions(ctx, source, target, sequencePositionsSQL, unorderedSequences)
 	if err == nil && !hasEqualNames {
-		_, err = comparePositions(ctx, source, target, columnPositionsSQL)
+		_, err = comparePositions(ctx, source, target, columnPositionsSQL, unorderedSequences)
 	}
 	return err
 }
 
 // comparePositions compares the rows of positionsSQL that have the same name on both cells.
-func comparePositions(ctx context.Context, source, target pg.Querier, positionsSQL string) (hasEqualNames bool, err error) {
+func comparePositions(ctx context.Context, source, target pg.Querier, positionsSQL string, unorderedSequences tenancy.Patterns) (hasEqualNames bool, err error) {
 	var sourcePositions, targetPositions map[sequenceKey]ordinal
 	var group errgroup.Group
-	group.Go(func() (err error) { sourcePositions, err = readOrderedPositions(ctx, source, positionsSQL); return err })
-	group.Go(func() (err error) { targetPositions, err = readOrderedPositions(ctx, target, positionsSQL); return err })
+	group.Go(func() (err error) {
+		sourcePositions, err = readOrderedPositions(ctx, source, positionsSQL, unorderedSequences)
+		return err
+	})
+	group.Go(func() (err error) {
+		targetPositions, err = readOrderedPositions(ctx, target, positionsSQL, unorderedSequences)
+		return err
+	})
 	if err := group.Wait(); err != nil {
 		return false, fmt.Errorf("read sequence positions: %w", err)
 	}
@@ -84,8 +92,8 @@ func comparePositions(ctx context.Context, source, target pg.Querier, positionsS
 	return hasEqualNames, nil
 }
 
-func readOrderedPositions(ctx context.Context, q pg.Querier, positionsSQL string) (map[sequenceKey]ordinal, error) {
-	rows, _ := q.Query(ctx, positionsSQL)
+func readOrderedPositions(ctx context.Context, q pg.Querier, positionsSQL string, unorderedSequences tenancy.Patterns) (map[sequenceKey]ordinal, error) {
+	rows, _ := q.Query(ctx, positionsSQL, unorderedSequences.FormatLikePatterns())
 	positions := map[sequenceKey]ordinal{}
 	var key sequenceKey
 	var value int64

@@ -51,8 +51,8 @@ func (k sequenceKey) getBound(magnitude int64) ordinal {
 // cellRange is a cell's inclusive range of one sequence.
 type cellRange struct {
 	first, last ordinal
-	// base is the ledger's Base when the share was granted.
-	base ordinal
+	// base and remapBase are the ledger's when the share was granted.
+	base, remapBase ordinal
 }
 
 func (s cellRange) contains(position ordinal) bool {
@@ -114,12 +114,24 @@ type sequence struct {
 	isMarkedExhausted bool
 	// grantedName is the name that the sequence had when it got its current share, or empty.
 	grantedName string
+	// isKnownCell and isRemovedCell say whether the ledger has the cell under CellIndexes and RemovedCells.
+	isKnownCell, isRemovedCell bool
 	// isBlocked is true if transactions prevent a change of the limits, so that a granted range would be wasted.
 	isBlocked bool
 }
 
 // getLimit returns the last value that the sequence and the columns that it fills can hold.
 func (s *sequence) getLimit() ordinal { return min(s.declared.Last, s.columnLimit) }
+
+// getCellLimit returns the last value that everything on the cell accepts.
+func (s *sequence) getCellLimit() ordinal {
+	return min(s.getLimit(), s.getDependentLimit(), s.inferredLimit)
+}
+
+// hasRenamedShare is true if the sequence still has the share that it got under another name.
+func (s *sequence) hasRenamedShare() bool {
+	return s.hasAppliedLimits && s.grantedName != "" && s.grantedName != s.name
+}
 
 func (s *sequence) hasIDRangeLimits() bool {
 	return s.hasAppliedLimits && !s.hasDumpedLimits && s.actual.First >= s.firstUsable && s.actual.Last == min(s.cellRange.last, s.declared.Last)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/cellshift/cellshift/internal/cell/fence"
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
 	"github.com/cellshift/cellshift/internal/tenancy"
@@ -33,6 +34,8 @@ type survey struct {
 	cellIndex    int
 	sequences    []*sequence
 	orderedNames []string
+	// knownCells are the cells that the fence has recorded.
+	knownCells []domain.CellName
 	// limitedNames are the sequences whose limits Cellshift has replaced, and supplyingNames those that can supply tenants' rows.
 	limitedNames   []string
 	supplyingNames map[string]bool
@@ -85,6 +88,11 @@ func (s *survey) readCell(ctx context.Context, schema *tenancy.Schema, hasIDRang
 	}
 	if err := s.readPositions(ctx, hasIDRangeTable, hasLimitTable); err != nil {
 		return err
+	}
+	if hasIDRangeTable {
+		if s.knownCells, err = fence.ListKnownCells(ctx, s.conn); err != nil {
+			return err
+		}
 	}
 	return s.probeColumns(ctx)
 }
@@ -153,23 +161,23 @@ func (s *survey) queueIDRangeReads(batch *pgx.Batch) {
 			'cellshift.sequence_share'::regclass::oid, left(pg_walfile_name(pg_current_wal_lsn()), 8)), extract(epoch FROM pg_postmaster_start_time())::text,
 		COALESCE((SELECT cell_index FROM cellshift.sequence_setting), -1)`, s.cellName).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&s.databaseID, &s.serverStart, &s.cellIndex) })
-	batch.Queue(`SELECT sequence_name, is_descending, holder, first_value, last_value, base_value, is_ordered
-		FROM cellshift.sequence_share ORDER BY sequence_name COLLATE "C"`).Query(s.scanIDRanges)
+	batch.Queue(`SELECT sequence_name, is_descending, holder, first_value, last_value, base_value, ` + remapBaseSQL + `, is_ordered
+		FROM cellshift.sequence_share s ORDER BY sequence_name COLLATE "C"`).Query(s.scanIDRanges)
 }
 
 func (s *survey) scanIDRanges(rows pgx.Rows) error {
 	var (
-		key               sequenceKey
-		holder            string
-		first, last, base int64
-		isOrdered         bool
+		key                          sequenceKey
+		holder                       string
+		first, last, base, remapBase int64
+		isOrdered                    bool
 	)
-	_, err := pgx.ForEachRow(rows, []any{&key.name, &key.isDescending, &holder, &first, &last, &base, &isOrdered}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&key.name, &key.isDescending, &holder, &first, &last, &base, &remapBase, &isOrdered}, func() error {
 		if isOrdered {
 			s.orderedNames = append(s.orderedNames, key.name)
 		}
 		if state := s.findSequence(key); state != nil {
-			state.cellRange, state.rangeOwner = cellRange{key.toOrdinal(first), key.toOrdinal(last), key.toOrdinal(base)}, holder
+			state.cellRange, state.rangeOwner = cellRange{key.toOrdinal(first), key.toOrdinal(last), key.toOrdinal(base), key.toOrdinal(remapBase)}, holder
 		}
 		return nil
 	})

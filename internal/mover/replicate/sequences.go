@@ -58,6 +58,8 @@ func (maintainer *targetMaintainer) prepareSequencesEarly(ctx context.Context) {
 
 func (maintainer *targetMaintainer) checkSequences(ctx context.Context) error {
 	return maintainer.source.SequenceChecks.Use(ctx, func(source *pgx.Conn) error {
-		return maintainer.target.SequenceChecks.Use(ctx, func(target *pgx.Conn) error { return idrange.CheckOrder(ctx, source, target) })
+		return maintainer.target.SequenceChecks.Use(ctx, func(target *pgx.Conn) error {
+			return idrange.CheckOrder(ctx, source, target, maintainer.source.Catalog.Schema.UnorderedSequences)
+		})
 	})
 }
