@@ -6,4 +6,5 @@
 - Fix: a replica keeps the tokens of tombstones for twice that time. The margin covers clock skew and late pruning on the home.
 - Test: `test/bugs/global-tables/restored-home-repeats-old-deletion.sh`.
 - Cost: one small row on each replica for 60 days for each deletion of a referenced row. Each pruning reads those rows; that time was not measured.
-- Not fixed: tokens that an earlier version has already pruned stay absent, so the bug remains possible for deletions of the 30 days before the upgrade. The same holds for a home restored from a backup with tombstones older than 60 days.
+- Not fixed: tokens that an earlier version has already pruned stay absent, so the bug remains possible for deletions of the 30 days before the upgrade.
+- A home that is restored from an old backup can have tombstones whose tokens are pruned. So after a mismatch a replica ignores those that are over 45 days old (`TestRestoredTombstoneThatOutlivesItsTokenIsNotRepeated`).

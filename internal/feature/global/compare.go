@@ -40,8 +40,9 @@ func (batch *batch) recoverLog(ctx context.Context) (err error) {
 	if _, err := pgx.ForEachRow(rows, []any{&token}, func() error { isApplied[token] = true; return nil }); err != nil {
 		return err
 	}
-	entries, err := batch.readEntries(ctx, `cellshift.global_change WHERE NOT (pg_visible_in_snapshot(transaction_id, $1) AND pg_visible_in_snapshot(transaction_id, $2))`,
-		batch.base.Snapshot, batch.from.Snapshot)
+	// A restored home can have tombstones that it would have pruned long ago, and whose tokens the replica has pruned.
+	entries, err := batch.readEntries(ctx, `cellshift.global_change WHERE NOT (pg_visible_in_snapshot(transaction_id, $1) AND pg_visible_in_snapshot(transaction_id, $2))
+		AND NOT (is_tombstone AND created_at < now() - $3::interval)`, batch.base.Snapshot, batch.from.Snapshot, 3*DefaultRetention.TombstoneAge/2)
 	batch.entries = slices.DeleteFunc(entries, func(current entry) bool { return isApplied[current.Token] })
 	if err != nil {
 		return err

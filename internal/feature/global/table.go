@@ -112,7 +112,7 @@ func pairTables(homeTables, replicaTables []*cellTable) (tables []*table, err er
 		}
 		paired := &table{home: home, replica: replica, changed: map[rowKey]bool{}, tombstones: map[rowKey]entry{}, lostDeletions: map[rowKey]bool{}, operations: map[rowKey]string{}}
 		if paired.home.Signature == "" || replica.Signature == "" {
-			return nil, fmt.Errorf("a trigger of global table %s is missing or disabled, until the controllers restore it", replica.Name)
+			return nil, fmt.Errorf("a trigger of global table %s is missing or disabled, or its key has changed, until the controllers restore it", replica.Name)
 		}
 		if !slices.EqualFunc(paired.home.Definition.Key, replica.Definition.Key, func(left, right keyColumn) bool { return left.Name == right.Name }) {
 			return nil, fmt.Errorf("global table %s has another key on the home", replica.Name)

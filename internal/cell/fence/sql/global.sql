@@ -135,7 +135,16 @@ BEGIN
     END IF;
 END $$;
 
--- Changes when rows of root can have changed without an entry in the log. It is NULL while the table's triggers are incomplete.
+-- True from a migration that has given the name of a key column of root to another column, until the next installation. A logged key would name another row.
+CREATE OR REPLACE FUNCTION cellshift.has_swapped_global_key(root regclass) RETURNS boolean
+LANGUAGE plpgsql STABLE SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM cellshift.classified_column JOIN pg_attribute ON attrelid = root AND attname = column_name::name AND attnum <> column_number
+        WHERE relation = root AND saved_oid = root AND EXISTS (SELECT FROM pg_index WHERE indrelid = root AND indisunique AND column_number = ANY (indkey))
+            AND (SELECT definition -> 'key' FROM cellshift.global_table WHERE relation = root) @> jsonb_build_array(jsonb_build_object('name', column_name)));
+END $$;
+
+-- Changes when rows of root can have changed without an entry in the log. It is NULL while the table's triggers are incomplete or outdated.
 CREATE OR REPLACE FUNCTION cellshift.get_global_signature(root regclass) RETURNS text
 LANGUAGE sql STABLE AS $$
     SELECT md5(string_agg(concat_ws('/', oid, relfilenode, triggers.version, columns.version), ';' ORDER BY oid))
@@ -144,5 +153,5 @@ LANGUAGE sql STABLE AS $$
     ) AS triggers(version, is_enabled), LATERAL (
         SELECT string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod, attgenerated), ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0
     ) AS columns(version)
-    WHERE oid = ANY (ARRAY(SELECT cellshift.list_members(root))) HAVING bool_and(triggers.is_enabled IS TRUE)
+    WHERE oid = ANY (ARRAY(SELECT cellshift.list_members(root))) HAVING bool_and(triggers.is_enabled IS TRUE) AND NOT cellshift.has_swapped_global_key(root)
 $$;

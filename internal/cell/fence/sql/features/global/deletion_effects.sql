@@ -97,6 +97,10 @@ DECLARE
     setting record;
     setting_names text[] := nullif(current_setting('cellshift.global_setting_names', true), '');
 BEGIN
+    IF cellshift.has_swapped_global_key(root) THEN
+        RAISE EXCEPTION 'rows of global table % cannot be deleted yet, because its key and another column have exchanged their names', root USING
+            ERRCODE = 'object_not_in_prerequisite_state', HINT = 'The controllers update its triggers some seconds after the commit.';
+    END IF;
     -- The caller knows only the foreign keys of the last installation. A replica runs no action for a migration's deletion.
     FOR candidate IN
         SELECT * FROM cellshift.list_reached_foreign_keys(root) WHERE (current_setting('cellshift.migration', true) <> '') IS NOT TRUE AND delete_action <> 'c'
