@@ -51,6 +51,9 @@ func (s operatorService) BeginMigration(ctx context.Context, _ *cellshiftv1.Begi
 		err = s.checkCellsAdded()
 	}
 	if err == nil {
+		err = s.fleet.Admin.WaitForGlobalComparisons(ctx)
+	}
+	if err == nil {
 		err = s.fleet.Admin.RevokeLapsedLeases(ctx)
 	}
 	if err == nil {

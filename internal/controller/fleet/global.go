@@ -197,6 +197,20 @@ func (i *Installer) waitForReplicas(ctx context.Context, names []string, prefers
 	return problems
 }
 
+// WaitForGlobalComparisons fails unless every replica soon has the home's result of the previous migration.
+func (a *Admin) WaitForGlobalComparisons(ctx context.Context) error {
+	if a.installer.getGlobalHome() == "" {
+		return nil
+	}
+	return a.cells.useReadyCells(ctx, func(s session) error {
+		err := global.WaitUntilCompared(ctx, s, replicaWaitTimeout)
+		if errors.Is(err, global.ErrNotCurrent) {
+			return authority.NewError(authority.ErrInvalidState, "%w", err)
+		}
+		return err
+	})
+}
+
 // runGlobalLoop prunes the home's log and reads the cell's status. It opens a session only while the fleet has global tables.
 func (m *monitor) runGlobalLoop(ctx context.Context) {
 	for ; ctx.Err() == nil; authority.Sleep(ctx, globalInterval) {

@@ -86,7 +86,10 @@ func (batch *batch) writeChanges(ctx context.Context, table *table) error {
 	})); err != nil {
 		return err
 	}
-	return table.readRows(ctx, batch.home, table.home, absent, func(rows []rowText) error { return batch.insertRows(ctx, table, rows) })
+	if err := table.readRows(ctx, batch.home, table.home, absent, func(rows []rowText) error { return batch.insertRows(ctx, table, rows) }); err != nil {
+		return err
+	}
+	return batch.repeatMigratedWrites(ctx, table)
 }
 
 // selectLiveKeys returns those of keys that have changed, and have no tombstone.

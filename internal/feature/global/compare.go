@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // ErrConflict means that replication would destroy a row of the replica. An operator must decide.
@@ -141,6 +143,9 @@ func (batch *batch) compareTable(ctx context.Context, table *table) (merged []ro
 	case len(found.merged) > 0 && slices.Contains(batch.formerHomeNames, table.replica.Name):
 		// The home's log lacks the deletions from before its start.
 		return nil, newConflictError(found.merged, "cell %s has rows from before a change of the home, which the home lacks and may have deleted; delete them on that cell, or insert them on the home", batch.Replica.Name)
+	case len(found.merged) > 0 && table.isJoining() && table.home.HasUnloggedDeletions:
+		return nil, newConflictError(found.merged, "cell %s has rows that the home lacks and may have deleted; delete them on that cell, or merge them by running on the home: SELECT cellshift.release_global_keys(%s)",
+			batch.Replica.Name, pg.QuoteLiteral(table.home.Name))
 	}
 	if err := batch.replaceMigratedRows(ctx, table, found.replaced); err != nil {
 		return nil, err

@@ -129,7 +129,7 @@ func Install(ctx context.Context, conn *pgx.Conn, schema *tenancy.Schema, name d
 func (application applicationTriggers) listTriggers(table *tenancy.Table, home, name domain.CellName, strict strictColumns) []trigger {
 	switch isGlobal := table.Kind == tenancy.KindGlobal; {
 	case isGlobal && home != name:
-		return append(listReplicaTriggers(home), application.listOriginTriggers(table)...)
+		return append(listReplicaTriggers(table, home), application.listOriginTriggers(table)...)
 	case isGlobal && table.KeyIsUnique:
 		return listHomeTriggers(table, home, strict)
 	case home != name:

@@ -119,12 +119,8 @@ func (batch *batch) checkReferencedValues(ctx context.Context, table *table) err
 		if len(view.columns) == 0 {
 			continue
 		}
-		var replaced []rowKey
-		if err := batch.listDifferences(ctx, view, keys, func(key rowKey, isOnHome, isOnReplica bool) {
-			if isOnHome && isOnReplica {
-				replaced = append(replaced, key)
-			}
-		}); err != nil {
+		replaced, err := batch.listReplacedKeys(ctx, view, keys)
+		if err != nil {
 			return err
 		}
 		if err := batch.requireNoReferrer(ctx, table, replaced, []reference{current.getReference()},
@@ -132,7 +128,70 @@ func (batch *batch) checkReferencedValues(ctx context.Context, table *table) err
 			return err
 		}
 	}
+	if !table.needsComparison || table.isJoining() || table.replica.IsMigrationOpen || !table.isAltered && !table.replica.IsModified {
+		return nil
+	}
+	for _, current := range table.columns {
+		if current.isGeneratedIdentifier() && !table.isKeyColumn(current) {
+			if err := batch.checkCopiedIdentifiers(ctx, table, current, keys); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
+}
+
+// listCopyColumnsSQL selects the columns to which a migration can have copied column $2 of the global table $1. They have its type, no default and no foreign key.
+// Their name ends with its name, or they are UUIDs and no older than it.
+const listCopyColumnsSQL = `
+	SELECT cellshift.quote_table(child.attrelid), cellshift.quote_name(child.attname)
+	FROM pg_attribute parent, cellshift.fenced_table JOIN pg_attribute child ON child.attrelid = relation
+	WHERE (parent.attrelid, parent.attname) = ($1, $2) AND child.atttypid = parent.atttypid AND child.attnum > 0 AND NOT child.atthasdef AND child.attidentity = ''
+		AND (right(child.attname, length(parent.attname)) = parent.attname OR parent.atttypid = 'uuid'::regtype AND age(child.xmin) <= age(parent.xmin))
+		AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = child.attrelid AND contype = 'f' AND child.attnum = ANY (conkey)) AND cellshift.is_non_global_table(child.attrelid)
+	ORDER BY 1, 2`
+
+// checkCopiedIdentifiers fails if the home's rows with keys would replace a value of identifier that a tenant's row has, without a foreign key.
+func (batch *batch) checkCopiedIdentifiers(ctx context.Context, table *table, identifier column, keys []rowKey) error {
+	replaced, err := batch.listReplacedKeys(ctx, table.withColumns(func(candidate column) bool { return candidate == identifier }), keys)
+	if err != nil || len(replaced) == 0 {
+		return err
+	}
+	slices.Sort(replaced)
+	rows, _ := batch.replica.Query(ctx, listCopyColumnsSQL, table.replica.OID, identifier.Name) // CollectRows reports the error.
+	candidates, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ Table, Column string }])
+	if err != nil {
+		return fmt.Errorf("list the columns that can have copies of %s: %w", identifier.Name, err)
+	}
+	for _, candidate := range candidates {
+		if _, err := batch.replica.Exec(ctx, "SET LOCAL enable_hashjoin = on"); err != nil { // Neither column needs an index.
+			return err
+		}
+		rows, _ := batch.replica.Query(ctx, table.formatSQL(table.replica, `SELECT @key@ FROM @relation@ cellshift_row WHERE `)+fmt.Sprintf(`%s = ANY (SELECT %s FROM %s)`,
+			qualifyColumn(identifier.Name), candidate.Column, candidate.Table), pgx.QueryExecModeExec) // CollectRows reports the error.
+		copied, err := pgx.CollectRows(rows, pgx.RowTo[rowKey])
+		if err == nil {
+			_, err = batch.replica.Exec(ctx, "SET LOCAL enable_hashjoin = off")
+		}
+		if err != nil {
+			return err
+		}
+		if copied = slices.DeleteFunc(copied, func(key rowKey) bool { _, isReplaced := slices.BinarySearch(replaced, key); return !isReplaced }); len(copied) > 0 {
+			return newConflictError(copied, "this cell and the home have given different values to column %s, and column %s of %s has this cell's; give those rows and their copies the home's values",
+				identifier.Name, candidate.Column, candidate.Table)
+		}
+	}
+	return nil
+}
+
+// listReplacedKeys returns those of keys for which both cells have a row, with different values in the columns of view.
+func (batch *batch) listReplacedKeys(ctx context.Context, view *table, keys []rowKey) (replaced []rowKey, err error) {
+	err = batch.listDifferences(ctx, view, keys, func(key rowKey, isOnHome, isOnReplica bool) {
+		if isOnHome && isOnReplica {
+			replaced = append(replaced, key)
+		}
+	})
+	return replaced, err
 }
 
 // DescribesConflict reports whether text has the message of an ErrConflict, as Status.Error can.

@@ -8,31 +8,43 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/pg"
 )
 
 // A migration runs on every cell, so the rows that it inserts on a replica usually repeat the home's, apart from their volatile columns.
 // They can also derive from that cell's tenants, and then have no counterpart on the home.
 
 // replaceMigratedRows marks keys as changed. It fails if that would make a tenant's reference name another row.
-func (batch *batch) replaceMigratedRows(ctx context.Context, table *table, keys []rowKey) error {
+func (batch *batch) replaceMigratedRows(ctx context.Context, table *table, keys []rowKey) (err error) {
 	if len(keys) == 0 {
 		return nil
 	}
 	isNaturalKey := func(candidate column) bool {
 		return candidate.IsUnique && !candidate.IsVolatile && !table.isKeyColumn(candidate)
 	}
-	hasNaturalKey := slices.ContainsFunc(table.columns, isNaturalKey)
-	view := table.withColumns(func(candidate column) bool {
-		return table.isKeyColumn(candidate) || isNaturalKey(candidate) || !hasNaturalKey && !candidate.IsVolatile
-	})
-	var unrelated []rowKey
-	if err := batch.listDifferences(ctx, view, keys, func(key rowKey, _, _ bool) { unrelated = append(unrelated, key) }); err != nil {
+	// NULL identifies no row, so a row without another natural key must be equal in all stable columns.
+	anonymous := keys
+	if natural := table.withColumns(isNaturalKey); len(natural.columns) > 0 {
+		anonymous, err = queryTexts(ctx, batch.replica, natural.selectByReference(table.replica, parentAlias,
+			joinItems(natural.columns, " AND ", func(part column) string { return parentAlias + "." + pg.QuoteIdentifier(part.Name) + " IS NULL" })), keys)
+	}
+	if err != nil {
+		return err
+	}
+	unrelated, err := batch.listReplacedKeys(ctx, table.withColumns(func(candidate column) bool { return table.isKeyColumn(candidate) || isNaturalKey(candidate) }), keys)
+	if err == nil && len(anonymous) > 0 {
+		var differing []rowKey
+		differing, err = batch.listReplacedKeys(ctx, table.withColumns(func(candidate column) bool { return table.isKeyColumn(candidate) || !candidate.IsVolatile }), anonymous)
+		unrelated = slices.Compact(slices.Sorted(slices.Values(append(unrelated, differing...))))
+	}
+	if err != nil {
 		return err
 	}
 	table.markChanged(keys)
-	err := batch.requireUnreferenced(ctx, table, unrelated,
+	err = batch.requireUnreferenced(ctx, table, unrelated,
 		"a migration has given one key to different rows on this cell and on the home, and they are referenced through the %s; make them equal, or give one of each pair another key")
-	if err == nil && len(unrelated) > 0 && table.isReferenced() && table.replica.IsMigrationOpen {
+	if err == nil && len(unrelated) > 0 && (table.isReferenced() || len(table.foreignKeys) > 0) && table.replica.IsMigrationOpen {
 		// A later statement of the migration can still reference those keys.
 		return fmt.Errorf("the open migration and the home have given the keys %s to different rows; replication continues when the migration ends", formatSamples(unrelated))
 	}

@@ -10,20 +10,33 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/tenancy"
 )
 
 // The home's rows replace what a migration has written on a replica, which can derive from that cell's tenants.
 // So the replica records those writes in cellshift.global_migrated_write, and keeps and reports each that the final rows lack.
 
 const recordWriteSource = `
+-- @oid@
+DECLARE
+    updated_key text[];
 BEGIN
-    PERFORM cellshift.record_migrated_write(coalesce(pg_partition_root(TG_RELID), TG_RELID), TG_RELID,
+    BEGIN
+        updated_key := CASE WHEN TG_OP = 'UPDATE' AND @old_key@ = @new_key@ THEN @new_key@ END;
+    EXCEPTION WHEN undefined_column THEN
+        updated_key := NULL;
+    END;
+    PERFORM cellshift.record_migrated_write(coalesce(pg_partition_root(TG_RELID), TG_RELID), TG_RELID, updated_key,
         CASE WHEN TG_OP <> 'INSERT' THEN cellshift.format_value(OLD) END, CASE WHEN TG_OP <> 'DELETE' THEN cellshift.format_value(NEW) END);
     RETURN NULL;
 END`
 
-var recordWriteTrigger = trigger{"cellshift_global_migration", "AFTER INSERT OR UPDATE OR DELETE", `ROW WHEN (pg_catalog.current_setting('cellshift.migration', true) <> ''
-	AND pg_catalog.current_setting('cellshift.discard_replica_writes', true) IS DISTINCT FROM 'on')`, recordWriteSource}
+func newRecordingTrigger(table *tenancy.Table) trigger {
+	key := listKeyColumns(table)
+	source := pg.FormatSQL(recordWriteSource, pg.Operands{"oid": formatOID(table.OID), "old_key": formatValues(key, "OLD"), "new_key": formatValues(key, "NEW")})
+	return trigger{"cellshift_global_migration", "AFTER INSERT OR UPDATE OR DELETE", `ROW WHEN (pg_catalog.current_setting('cellshift.migration', true) <> ''
+	AND pg_catalog.current_setting('cellshift.discard_replica_writes', true) IS DISTINCT FROM 'on')`, source}
+}
 
 // hasEndedWritesSQL is true if a migration has ended, and its writes await checkMigratedWrites.
 const hasEndedWritesSQL = `EXISTS (SELECT FROM cellshift.global_migrated_write WHERE NOT is_discarded) AND NOT EXISTS (TABLE cellshift.open_migration)`
@@ -46,14 +59,19 @@ type writtenRow struct {
 	values     []writtenValue
 }
 
-// writeCheck compares the recorded writes of one table with its rows.
-type writeCheck struct {
-	seed maphash.Seed
+// recordLayout describes the records of a replica's table.
+type recordLayout struct {
 	// numbers has the fields of the table's records, and keyNumbers those of its key.
 	numbers, keyNumbers []columnNumber
 	// columns has the replicated columns.
 	columns map[columnNumber]column
-	rows    map[valueHash]*writtenRow
+}
+
+// writeCheck compares the recorded writes of one table with its rows.
+type writeCheck struct {
+	recordLayout
+	seed maphash.Seed
+	rows map[valueHash]*writtenRow
 	// followsTenantAccess is false if no write is known to follow a use of a tenants' table. Different values are then taken for generated ones.
 	followsTenantAccess bool
 }
@@ -80,10 +98,11 @@ func (batch *batch) checkMigratedWrites(ctx context.Context) error {
 
 // markDiscardedWrites deletes the records of table whose values its rows have, and sets is_discarded in the others.
 func markDiscardedWrites(ctx context.Context, tx pgx.Tx, table *table) error {
-	check, err := newWriteCheck(ctx, tx, table)
+	layout, err := readRecordLayout(ctx, tx, table)
 	if err != nil {
 		return err
 	}
+	check := &writeCheck{recordLayout: layout, seed: maphash.MakeSeed(), rows: map[valueHash]*writtenRow{}}
 	var record pgtype.TID
 	var numbers []columnNumber
 	var oldRow, newRow string
@@ -110,22 +129,22 @@ func markDiscardedWrites(ctx context.Context, tx pgx.Tx, table *table) error {
 	return err
 }
 
-func newWriteCheck(ctx context.Context, tx pgx.Tx, table *table) (*writeCheck, error) {
-	check := &writeCheck{seed: maphash.MakeSeed(), columns: map[columnNumber]column{}, rows: map[valueHash]*writtenRow{}}
+func readRecordLayout(ctx context.Context, querier pg.Querier, table *table) (recordLayout, error) {
+	layout := recordLayout{columns: map[columnNumber]column{}}
 	var number columnNumber
 	var name string
-	rows, _ := tx.Query(ctx, `SELECT attnum, attname::text FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY 1`, table.replica.OID) // ForEachRow reports the error.
+	rows, _ := querier.Query(ctx, `SELECT attnum, attname::text FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY 1`, table.replica.OID) // ForEachRow reports the error.
 	_, err := pgx.ForEachRow(rows, []any{&number, &name}, func() error {
-		check.numbers = append(check.numbers, number)
+		layout.numbers = append(layout.numbers, number)
 		if index := table.findColumn(name); index >= 0 {
-			check.columns[number] = table.columns[index]
+			layout.columns[number] = table.columns[index]
 		}
 		if table.isKeyColumn(column{Name: name}) {
-			check.keyNumbers = append(check.keyNumbers, number)
+			layout.keyNumbers = append(layout.keyNumbers, number)
 		}
 		return nil
 	})
-	return check, err
+	return layout, err
 }
 
 // hashFields returns nil for an empty record.
@@ -134,10 +153,8 @@ func (check *writeCheck) hashFields(numbers []columnNumber, record string) map[c
 		return nil
 	}
 	fields := make(map[columnNumber]valueHash, len(numbers))
-	for index, field := range convertRecordFields(record) {
-		if index < len(numbers) { // A concurrent migration can have added a column.
-			fields[numbers[index]] = maphash.String(check.seed, field)
-		}
+	for number, field := range parseRowFields(numbers, record) {
+		fields[number] = maphash.String(check.seed, field)
 	}
 	return fields
 }

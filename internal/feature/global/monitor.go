@@ -84,3 +84,22 @@ func WaitUntilCurrent(ctx context.Context, querier pg.Querier, tableCount int, t
 		}
 	}
 }
+
+// WaitUntilCompared returns ErrNotCurrent if the replica still has its own run's version of a table after timeout, which the next migration would read.
+// It does not wait for a replica with an open migration or a failure, which that migration may be meant to repair.
+func WaitUntilCompared(ctx context.Context, querier pg.Querier, timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); ; {
+		var tableName string
+		err := querier.QueryRow(ctx, `SELECT coalesce(min(relation::text), '') FROM cellshift.global_table, cellshift.global_state
+			WHERE NOT is_home AND error = '' AND NOT EXISTS (TABLE cellshift.open_migration) AND EXISTS (SELECT FROM pg_class WHERE oid = relation)
+				AND (relation IN (SELECT relation FROM cellshift.global_modification) OR split_part(signature, '/', 2) <> cellshift.get_global_signature(relation))`).Scan(&tableName)
+		if err != nil || tableName == "" {
+			return err
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("%w: no mover has compared %s with the home's since its last migration; repeat the command when `cellshift cell list` shows no lag", ErrNotCurrent, tableName)
+		}
+		if err := pg.Sleep(ctx, minRetryDelay); err != nil {
+			return err
+		}
+	}
+}

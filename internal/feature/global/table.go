@@ -43,6 +43,8 @@ type cellTable struct {
 	Owner      uint32
 	// IsMigrationOpen is read in the snapshot of the other fields, so it is true if they show the changes of a running migration.
 	IsMigrationOpen bool
+	// HasUnloggedDeletions is that column of cellshift.global_table.
+	HasUnloggedDeletions bool
 }
 
 // column is not generated.
@@ -56,6 +58,11 @@ type column struct {
 	IsVolatile bool
 }
 
+// isGeneratedIdentifier is true if a tenant's row can name a row by a value that differs between the runs of a migration.
+func (current column) isGeneratedIdentifier() bool {
+	return current.IsVolatile && (current.IsUnique || current.Type == "uuid")
+}
+
 const listTablesSQL = `
 	SELECT c.oid, cellshift.quote_table(c.oid), concat(CASE relkind WHEN 'r' THEN 'ONLY ' END, cellshift.quote_table(c.oid)), definition,
 		(SELECT json_agg(json_build_object('Name', attname, 'Type', format_type(atttypid, -1), 'IsUnique', EXISTS (
@@ -67,7 +74,7 @@ const listTablesSQL = `
 			FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
 		coalesce(cellshift.get_global_signature(relation), ''), signature, prefers_home,
 		EXISTS (SELECT FROM cellshift.global_modification m WHERE m.relation = t.relation), id::text, coalesce(home_id::text, ''), is_created, relowner,
-		EXISTS (TABLE cellshift.open_migration)
+		EXISTS (TABLE cellshift.open_migration), has_unlogged_deletions
 	FROM cellshift.global_table t JOIN pg_class c ON c.oid = relation ORDER BY 2`
 
 func listCellTables(ctx context.Context, querier pg.Querier) ([]*cellTable, error) {

@@ -79,6 +79,7 @@ BEGIN
     IF TG_OP = 'TRUNCATE' AND is_referenced THEN
         RAISE EXCEPTION 'global table % cannot be truncated, because rows on other cells can reference it', root USING ERRCODE = 'object_not_in_prerequisite_state';
     ELSIF TG_OP = 'TRUNCATE' THEN
+        UPDATE cellshift.global_table SET has_unlogged_deletions = true WHERE relation = root AND NOT has_unlogged_deletions;
         INSERT INTO cellshift.global_change (relation, operation) VALUES (root, 'T');
         RETURN NULL;
     ELSIF TG_WHEN = 'BEFORE' AND TG_OP = 'DELETE' THEN
@@ -160,9 +161,11 @@ BEGIN
         PERFORM cellshift.admit_replica_write(root, @home@);
         IF current_setting('cellshift.migration', true) <> '' THEN
             PERFORM cellshift.check_migrated_write(root, TG_LEVEL);
-            IF TG_LEVEL = 'ROW' AND TG_OP = 'DELETE' THEN
-                PERFORM cellshift.check_migrated_deletion(TG_RELID, OLD);
-            ELSIF TG_LEVEL = 'ROW' AND TG_OP = 'INSERT' THEN
+            IF TG_OP = 'TRUNCATE' THEN
+                PERFORM cellshift.check_migrated_truncation(root);
+            ELSIF TG_LEVEL = 'ROW' AND TG_OP <> 'INSERT' THEN
+                PERFORM cellshift.check_migrated_actions(TG_RELID, TG_OP = 'DELETE', OLD, NEW);
+            ELSIF TG_LEVEL = 'ROW' THEN
                 PERFORM cellshift.record_generated_keys(root, NEW);
             END IF;
         END IF;
@@ -247,12 +250,12 @@ func listHomeTriggers(table *tenancy.Table, home domain.CellName, strict strictC
 }
 
 // listReplicaTriggers has a statement trigger for a write that matches no row, and a row trigger for one that names a partition.
-func listReplicaTriggers(home domain.CellName) []trigger {
+func listReplicaTriggers(table *tenancy.Table, home domain.CellName) []trigger {
 	source := pg.FormatSQL(replicaSource, pg.Operands{"home": pg.QuoteLiteral(home)})
 	return []trigger{
 		{"cellshift_global_row", "BEFORE INSERT OR UPDATE OR DELETE", "ROW", source},
 		{"cellshift_global_statement", "BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE", "STATEMENT", source},
-		recordWriteTrigger,
+		newRecordingTrigger(table),
 	}
 }
 

@@ -50,8 +50,10 @@ BEGIN
     WHERE created_at < now() - max_age OR change_count < (SELECT max(change_count) FROM cellshift.global_checkpoint) - max_entry_count
     ORDER BY change_count DESC LIMIT 1;
     DELETE FROM cellshift.global_checkpoint WHERE change_count < base.change_count;
-    DELETE FROM cellshift.global_change WHERE transaction_id < pg_snapshot_xmax(base.home_snapshot) AND pg_visible_in_snapshot(transaction_id, base.home_snapshot)
-        AND (NOT is_tombstone OR created_at < now() - tombstone_age);
+    WITH pruned AS (
+        DELETE FROM cellshift.global_change WHERE transaction_id < pg_snapshot_xmax(base.home_snapshot) AND pg_visible_in_snapshot(transaction_id, base.home_snapshot)
+            AND (NOT is_tombstone OR created_at < now() - tombstone_age) RETURNING relation, operation)
+    UPDATE cellshift.global_table SET has_unlogged_deletions = true WHERE NOT has_unlogged_deletions AND relation IN (SELECT relation FROM pruned WHERE starts_with(operation, 'D'));
     UPDATE cellshift.global_change SET old_columns = NULL, old_row = NULL, settings = NULL
     WHERE transaction_id < pg_snapshot_xmax(base.home_snapshot) AND old_row IS NOT NULL AND cellshift.is_applied_by_replicas(transaction_id);
     DELETE FROM cellshift.global_deleted_key WHERE ctid = ANY (ARRAY(

@@ -20,6 +20,8 @@ CREATE TABLE IF NOT EXISTS cellshift.global_migrated_write (
     -- Orders the writes of one row. A sequence would change the session's lastval.
     wal_position pg_lsn NOT NULL DEFAULT pg_current_wal_insert_lsn(),
     relation regclass NOT NULL,
+    -- The text of the key's array, as in the home's log. Only an UPDATE has one.
+    row_key text COLLATE "C",
     column_names text[] NOT NULL,
     -- The numbers of those columns in relation, which outlast a rename.
     column_numbers smallint[] NOT NULL,
@@ -30,4 +32,9 @@ CREATE TABLE IF NOT EXISTS cellshift.global_migrated_write (
     is_discarded boolean NOT NULL DEFAULT false
 );
 CREATE INDEX IF NOT EXISTS global_migrated_write_pending ON cellshift.global_migrated_write (relation) WHERE NOT is_discarded;
+CREATE INDEX IF NOT EXISTS global_migrated_write_row_key ON cellshift.global_migrated_write (md5(row_key)) WHERE row_key IS NOT NULL;
 ALTER TABLE cellshift.global_migrated_write REPLICA IDENTITY FULL;
+
+-- Home: the log lacks the keys of some deleted rows, so a joining replica's row that the home lacks can be one of them.
+ALTER TABLE cellshift.global_table ADD IF NOT EXISTS has_unlogged_deletions boolean NOT NULL DEFAULT true;
+ALTER TABLE cellshift.global_table ALTER has_unlogged_deletions SET DEFAULT false;

@@ -41,7 +41,7 @@ BEGIN
     IF FOUND THEN
         PERFORM pg_advisory_xact_lock(cellshift.get_named_lock('cellshift global log')); -- maintain_global_log would lock the same rows in another order.
         PERFORM cellshift.create_home_triggers(root, replaced.definition ->> 'function', '_' || root::oid::text, replaced.definition -> 'referrers' <> 'null', pg_current_xact_id());
-        INSERT INTO cellshift.global_table (relation, definition) VALUES (root, replaced.definition);
+        INSERT INTO cellshift.global_table (relation, definition, has_unlogged_deletions) VALUES (root, replaced.definition, replaced.has_unlogged_deletions);
         UPDATE cellshift.global_table SET definition = definition - 'name' WHERE relation = replaced.relation;
         UPDATE cellshift.global_change SET relation = root WHERE relation = replaced.relation AND is_tombstone;
         UPDATE cellshift.global_deleted_key SET relation = root WHERE relation = replaced.relation;

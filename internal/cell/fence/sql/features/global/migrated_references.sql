@@ -1,31 +1,54 @@
 -- A replica's run of a migration precedes the home's, which can delete other rows and generate other keys.
 -- Replication corrects the global rows afterwards, but cannot undo their effect on tenants' rows.
 
--- Replica: refuses a migration's deletion of old_row, from the global table or partition table_oid, if its action would change a row that is not global.
--- The caller's BEFORE trigger has locked old_row, so no reference can be added meanwhile.
-CREATE OR REPLACE FUNCTION cellshift.check_migrated_deletion(table_oid oid, old_row anyelement) RETURNS void
+-- Replica: refuses a migration's deletion or update of old_row, in the global table or partition table_oid, if its action would change a row that is not global.
+-- new_row is NULL for a deletion. The caller's BEFORE trigger has locked old_row, so no reference can be added meanwhile.
+CREATE OR REPLACE FUNCTION cellshift.check_migrated_actions(table_oid oid, is_deletion boolean, old_row anyelement, new_row anyelement) RETURNS void
 LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
+    parent_key record;
     foreign_key record;
-    is_referenced boolean;
+    is_affected boolean := true;
 BEGIN
-    FOR foreign_key IN
-        SELECT conname, conrelid::regclass AS child_table, (
-            SELECT string_agg(format('($1).%I OPERATOR(%s.%s) cellshift_child.%I', parent.attname, oprnamespace::regnamespace, oprname, child.attname), ' AND ')
-            FROM unnest(confkey, conkey, conpfeqop) AS pair(parent_number, child_number, operator_oid) JOIN pg_operator ON pg_operator.oid = operator_oid
-            JOIN pg_attribute parent ON (parent.attrelid, parent.attnum) = (confrelid, parent_number)
-            JOIN pg_attribute child ON (child.attrelid, child.attnum) = (conrelid, child_number)) AS join_condition
-        FROM pg_trigger, LATERAL (SELECT * FROM pg_constraint WHERE oid = tgconstraint OFFSET 0) AS constraints
-        WHERE tgrelid = table_oid AND tgfoid IN ('"RI_FKey_cascade_del"'::regproc, '"RI_FKey_setnull_del"'::regproc, '"RI_FKey_setdefault_del"'::regproc)
-            AND coalesce(pg_partition_root(conrelid), conrelid) NOT IN (SELECT relation FROM cellshift.global_table)
+    FOR parent_key IN
+        SELECT array_agg(tgconstraint) AS constraint_oids, (SELECT string_agg(format('($@).%I', attname), ', ') FROM pg_attribute WHERE attrelid = table_oid AND attnum = ANY (confkey)) AS fields
+        FROM pg_trigger, LATERAL (SELECT confkey FROM pg_constraint WHERE oid = tgconstraint OFFSET 0) AS constraints
+        WHERE tgrelid = table_oid AND tgfoid = ANY (CASE WHEN is_deletion THEN '{"\"RI_FKey_cascade_del\"", "\"RI_FKey_setnull_del\"", "\"RI_FKey_setdefault_del\""}'::regproc[]
+            ELSE '{"\"RI_FKey_cascade_upd\"", "\"RI_FKey_setnull_upd\"", "\"RI_FKey_setdefault_upd\""}' END)
+        GROUP BY confkey
     LOOP
-        EXECUTE format('SELECT EXISTS (SELECT FROM %s AS cellshift_child WHERE %s)', foreign_key.child_table, foreign_key.join_condition) INTO is_referenced USING old_row;
-        IF is_referenced THEN
-            RAISE EXCEPTION 'this migration deletes a row of global table % that foreign key % of % references, and the home could keep that row',
-                table_oid::regclass, foreign_key.conname, foreign_key.child_table USING ERRCODE = 'object_not_in_prerequisite_state',
-                HINT = 'Run the deletion on the home, outside `cellshift migrate`: it then runs its foreign key actions on every cell. Or change the references before the deletion.';
+        IF NOT is_deletion THEN
+            EXECUTE format('SELECT NOT record_image_eq(ROW(%s), ROW(%s))', replace(parent_key.fields, '($@)', '($1)'), replace(parent_key.fields, '($@)', '($2)')) INTO is_affected USING old_row, new_row;
+            CONTINUE WHEN NOT is_affected;
         END IF;
+        FOR foreign_key IN
+            SELECT conname, conrelid::regclass AS child_table, (
+                SELECT string_agg(format('($1).%I OPERATOR(%s.%s) cellshift_child.%I', parent.attname, oprnamespace::regnamespace, oprname, child.attname), ' AND ')
+                FROM unnest(confkey, conkey, conpfeqop) AS pair(parent_number, child_number, operator_oid) JOIN pg_operator ON pg_operator.oid = operator_oid
+                JOIN pg_attribute parent ON (parent.attrelid, parent.attnum) = (confrelid, parent_number)
+                JOIN pg_attribute child ON (child.attrelid, child.attnum) = (conrelid, child_number)) AS join_condition
+            FROM pg_constraint WHERE oid = ANY (parent_key.constraint_oids) AND cellshift.is_non_global_table(conrelid)
+        LOOP
+            EXECUTE format('SELECT EXISTS (SELECT FROM %s AS cellshift_child WHERE %s)', foreign_key.child_table, foreign_key.join_condition) INTO is_affected USING old_row;
+            IF is_affected AND is_deletion THEN
+                RAISE EXCEPTION 'this migration deletes a row of global table % that foreign key % of % references, and the home could keep that row',
+                    table_oid::regclass, foreign_key.conname, foreign_key.child_table USING ERRCODE = 'object_not_in_prerequisite_state',
+                    HINT = 'Run the deletion on the home, outside `cellshift migrate`: it then runs its foreign key actions on every cell. Or change the references before the deletion.';
+            ELSIF is_affected THEN
+                RAISE EXCEPTION 'the key of a row of global table % cannot change, because foreign key % of % references it, and the home refuses that change',
+                    table_oid::regclass, foreign_key.conname, foreign_key.child_table USING ERRCODE = 'object_not_in_prerequisite_state';
+            END IF;
+        END LOOP;
     END LOOP;
+END $$;
+
+-- Replica: refuses a migration's TRUNCATE of root that the home refuses, before its CASCADE empties tenants' tables.
+CREATE OR REPLACE FUNCTION cellshift.check_migrated_truncation(root regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (SELECT FROM cellshift.list_reached_foreign_keys(root)) THEN
+        RAISE EXCEPTION 'global table % cannot be truncated, because rows on other cells can reference it', root USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
 END $$;
 
 -- The session's setting with the int8range of the values that its migration has generated for a column.
@@ -77,11 +100,11 @@ BEGIN
 END $$;
 
 -- Replica: records a migration's write of a row of root, which is stored in table_oid. The rows are the text of records.
-CREATE OR REPLACE FUNCTION cellshift.record_migrated_write(root oid, table_oid oid, old_text text, new_text text) RETURNS void
+CREATE OR REPLACE FUNCTION cellshift.record_migrated_write(root oid, table_oid oid, updated_key text[], old_text text, new_text text) RETURNS void
 LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    INSERT INTO cellshift.global_migrated_write (relation, column_names, column_numbers, old_row, new_row, follows_tenant_access)
-    SELECT root, array_agg(attname::text), array_agg(CASE table_oid WHEN root THEN attnum ELSE (SELECT attnum FROM pg_attribute WHERE attrelid = root AND attname = own.attname) END),
+    INSERT INTO cellshift.global_migrated_write (relation, row_key, column_names, column_numbers, old_row, new_row, follows_tenant_access)
+    SELECT root, updated_key::text, array_agg(attname::text), array_agg(CASE table_oid WHEN root THEN attnum ELSE (SELECT attnum FROM pg_attribute WHERE attrelid = root AND attname = own.attname) END),
         old_text, new_text, coalesce(current_setting('cellshift.follows_tenant_access', true) = 'on', false)
     FROM (SELECT attname, attnum FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS own;
 END $$;

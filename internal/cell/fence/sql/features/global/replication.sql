@@ -130,12 +130,14 @@ BEGIN
 END $$;
 
 -- Home, for an operator: frees the deleted keys of root whose deletion every replica has reported, and returns the number that stay reserved.
+-- It also lets a joining replica insert the rows that the home lacks.
 CREATE OR REPLACE FUNCTION cellshift.release_global_keys(root regclass) RETURNS bigint
 LANGUAGE plpgsql AS $$
 DECLARE
     reserved_count bigint;
 BEGIN
     DELETE FROM cellshift.global_deleted_key WHERE relation = root AND cellshift.is_applied_by_replicas(transaction_id);
+    UPDATE cellshift.global_table SET has_unlogged_deletions = false WHERE relation = root AND has_unlogged_deletions;
     SELECT count(*) INTO reserved_count FROM cellshift.global_deleted_key WHERE relation = root;
     IF reserved_count > 0 THEN -- An error would roll back the release of the other keys.
         RAISE WARNING '% deleted keys of global table % stay reserved, because a replica or one of its standbys has not confirmed their deletion', reserved_count, root USING
