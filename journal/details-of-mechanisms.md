@@ -674,7 +674,7 @@ A cell records the transactions that are open when a move begins there, and the 
 | Has written a row below an absent parent, in a table without a foreign key, or has run TRUNCATE | The cutover, as a [long writer](#long-writers) |
 | Has written a descendant table when an [edge of one of the tenant's keys ends](#links-that-change) | The cutover |
 | On the target, has written a table whose deferrable unique constraint has no column that leads to the tenant | The rounds that write that table |
-| Any other write, cascade or read, and another tenant's copy | Nothing |
+| Any other write, cascade or read, and another tenant's copy | Nothing, but an open write on the source [holds the slot](../docs/internals/replication.md#retained-log) |
 
 ## Verification
 

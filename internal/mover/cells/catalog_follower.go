@@ -62,6 +62,7 @@ func (follower *CatalogFollower) Watch(ctx context.Context) error {
 		if _, err := follower.refresh(ctx, (*Endpoint).checkCatalogUnlessRecent); err != nil {
 			return err
 		}
+		failpoint.Reach(failpoint.Name("catalog/after-periodic-check-" + follower.endpoint.Name))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -19,6 +20,8 @@ import (
 // catalogWatch ends a run after DDL that affects its copy, and repeats the gates after any other. See journal/ddl-during-a-move.md.
 type catalogWatch struct {
 	source, target followedCell
+	// isAuditOutdated is true if the run of an audit has continued through a rewrite.
+	isAuditOutdated atomic.Bool
 }
 
 type followedCell struct {
@@ -28,11 +31,23 @@ type followedCell struct {
 }
 
 func newCatalogWatch(unused unusedTableSearch) *catalogWatch {
-	source, target := cells.NewCatalogFollowers(unused.source, unused.target, unused.areTablesUnused)
-	return &catalogWatch{
-		source: followedCell{follower: source, compared: &cells.Revision{Endpoint: unused.source}},
-		target: followedCell{follower: target, compared: &cells.Revision{Endpoint: unused.target}},
+	watch := &catalogWatch{}
+	source, target := cells.NewCatalogFollowers(unused.source, unused.target, func(ctx context.Context, schema *tenancy.Schema, tableOIDs []uint32) bool {
+		watch.isAuditOutdated.Store(unused.isAudit)
+		return unused.areTablesUnused(ctx, schema, tableOIDs)
+	})
+	watch.source = followedCell{follower: source, compared: &cells.Revision{Endpoint: unused.source}}
+	watch.target = followedCell{follower: target, compared: &cells.Revision{Endpoint: unused.target}}
+	return watch
+}
+
+// checkAuditedCells precedes the record of a difference. It also fails after the rewrite of a table without the tenant's rows,
+// since the audit's earlier snapshots can have had some. Equal chunks need no such check.
+func (watch *catalogWatch) checkAuditedCells(ctx context.Context) error {
+	if err := watch.checkCells(ctx); err != nil || !watch.isAuditOutdated.Load() {
+		return err
 	}
+	return fmt.Errorf("%w: a table was truncated or rewritten during the copy audit, which has found a difference", catalog.ErrChanged)
 }
 
 // visitCells calls visit for both cells at once.

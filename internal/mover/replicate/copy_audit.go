@@ -251,5 +251,5 @@ func (run auditedRun) WaitForSubtrees(ctx context.Context) error {
 }
 
 func (run auditedRun) CheckCatalogs(ctx context.Context) error {
-	return run.catalogs.checkCells(ctx)
+	return run.catalogs.checkAuditedCells(ctx)
 }

@@ -27,14 +27,14 @@ type unusedTableSearch struct {
 	source, target *cells.Endpoint
 	tenant         domain.TenantKey
 	logger         *slog.Logger
-	// isAudit makes every table count as used, since an audit explains a difference by the catalog.
+	// isAudit is true if the run may record differences, which it explains by its catalog.
 	isAudit bool
 }
 
 // areTablesUnused can be called before the cells' schemas are known to be equal. tableOIDs belong to schema.
 func (search unusedTableSearch) areTablesUnused(ctx context.Context, schema *tenancy.Schema, tableOIDs []uint32) bool {
 	tables := slices.DeleteFunc(slices.Clone(schema.Tables), func(table *tenancy.Table) bool { return !slices.Contains(tableOIDs, table.OID) })
-	if search.isAudit || len(tables) != len(tableOIDs) {
+	if len(tables) != len(tableOIDs) {
 		return false
 	}
 	// The loss of a neighbour's parent can give its children to the tenant.
