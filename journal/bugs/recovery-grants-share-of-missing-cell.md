@@ -12,3 +12,15 @@ Withholding such grants was rejected: a cell that is gone for good would stop al
 **Not covered.** A missing cell whose share lies beyond the gap: more than 34 `integer` grants, or 8,192 `bigint` ones, after the highest known share.
 
 **Tests.** `TestLostLedgerKeepsShareThatFollowedRestart`, `TestGrantDuringRecoverySkipsSharesOfMissingCells`, `test/bugs/sequences/recovery-grants-share-of-missing-cell.sh`.
+
+## A restored cell kept its share after a recovery
+
+**Found by** an independent test. The authority was restored from a backup that preceded a move. When the source's files were restored later, it issued the departed tenant's IDs again.
+
+**Cause.** Only the ledger records that a cell's next restart must replace its shares. The same test showed that a restored cell could get its latest grant again, since its request looked like a retry.
+
+**Fix.** A restored or new ledger assumes a move for every cell that has shares. A request includes the server's start time.
+
+**Cost.** Each cell gets new shares at its first restart after a recovery.
+
+**Tests.** `TestFirstRestartAfterRecoveryReplacesShares`, `TestRestoredCellDoesNotGetItsLatestGrantAgain`, `test/bugs/sequences/restored-cell-keeps-share-after-recovery.sh`.

@@ -12,6 +12,6 @@ Only bounding a partitioned table gives 150 values to a share if four partitions
 
 **Cost.** One more catalog query in each check of a cell's shares: 40 to 60 ms for 400 sequences and 1,200 columns on a loaded machine, beside 50 ms for the list of sequences. None in a request.
 
-**Not covered.** A limit that a later statement adds to a new table, whose initial range on a further cell is above it already. Formatting outside the database.
+**Not covered.** A limit that a later statement adds to a new table, whose initial range on a further cell is above it already (`late-format-truncates-numbers-of-new-table.sh`). Formatting outside the database.
 
 **Tests.** `TestSharesStayWithinDependentObjectsOrReportThem`, `TestRangeOfNewColumnFitsItsDependentObjects`, and `test/bugs/sequences/sequence-jump-*.sh`.

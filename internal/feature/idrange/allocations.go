@@ -143,6 +143,9 @@ func (l *allocationTable) allocateIDRanges(surveys []*survey) (allocations []all
 		invalidatedIDRanges = l.recordColumns(current) || invalidatedIDRanges
 		l.recordRenamings(current)
 		_, isKnownCell := l.CellIndexes[current.cellName]
+		if !isKnownCell && slices.ContainsFunc(current.sequences, (*sequence).hasRange) {
+			l.recordSource(current) // A lost ledger can have recorded a move.
+		}
 		for _, state := range current.sequences {
 			entry := l.getEntry(state)
 			entry.reconcileDeclaredLimits(state)
@@ -236,10 +239,10 @@ func (l *allocationTable) countCellsAfter(index int) (cellCount int) {
 	return cellCount
 }
 
-// hashRequest identifies a request to replace one particular share of one database.
+// hashRequest identifies a request to replace one particular share of one database. A server that is restored to that share has another start time.
 func hashRequest(current *survey, state *sequence) uint64 {
 	hash := fnv.New64a()
-	fmt.Fprint(hash, current.holder, state.cellRange)
+	fmt.Fprint(hash, current.holder, current.serverStart, state.cellRange)
 	return hash.Sum64()
 }
 

@@ -66,6 +66,9 @@ func RecordIDRanges(ctx context.Context, store Store, cellName domain.CellName, 
 		for _, entry := range current.Sequences {
 			entry.GrantRequest, entry.GrantFirst, entry.HasRecoveryGap = 0, 0, false
 		}
+		// The backup lacks the later moves.
+		current.recordServerStart(surveyed)
+		current.recordSource(surveyed)
 		current.recordColumns(surveyed)
 		current.recordRenamings(surveyed)
 		for _, state := range surveyed.sequences {
