@@ -19,7 +19,7 @@ import (
 var installTemplate string
 
 var (
-	undigestedInstallSQL = strings.NewReplacer("@functions@", functionsSQL, "@expression_limit@", expressionLimitSQL,
+	undigestedInstallSQL = strings.NewReplacer("@functions@", functionsSQL,
 		"@dependents@", formatDependentsSQL("candidate.table_oids", "candidate.column_names")).Replace(installTemplate)
 	installDigest = fmt.Sprintf("%.16x", sha256.Sum256([]byte(undigestedInstallSQL)))
 	installSQL    = strings.ReplaceAll(undigestedInstallSQL, "@digest@", installDigest)
@@ -106,7 +106,7 @@ func applyAllocation(ctx context.Context, current *survey, decided allocation) e
 		slog.InfoContext(ctx, "sequences jump to new shares", "cell", current.cellName, "jumps", fmt.Sprint(jumps))
 	}
 	changes := decided.listChanges(current)
-	if len(changes) == 0 && current.cellIndex == decided.cellIndex && slices.Equal(current.orderedNames, decided.orderedNames) {
+	if len(changes) == 0 && current.cellIndex == decided.cellIndex && slices.Equal(current.orderedNames, decided.orderedNames) && current.hasCurrentSettings {
 		return current.getBlockedError()
 	}
 	err := current.applyChanges(ctx, changes)
@@ -115,8 +115,8 @@ func applyAllocation(ctx context.Context, current *survey, decided allocation) e
 	batch := newExclusiveBatch()
 	batch.Queue(`UPDATE cellshift.sequence_share SET is_ordered = NOT is_ordered
 		WHERE is_ordered <> COALESCE(sequence_name = ANY($1::text[]), false)`, decided.orderedNames)
-	batch.Queue(`INSERT INTO cellshift.sequence_setting (cell_index) VALUES ($1)
-		ON CONFLICT (singleton) DO UPDATE SET cell_index = excluded.cell_index`, decided.cellIndex)
+	batch.Queue(`INSERT INTO cellshift.sequence_setting (cell_index, allowed_jumps) VALUES ($1, coalesce($2::text[], '{}'))
+		ON CONFLICT (singleton) DO UPDATE SET cell_index = excluded.cell_index, allowed_jumps = excluded.allowed_jumps`, decided.cellIndex, current.allowedJumps)
 	batch.Queue(`DELETE FROM cellshift.sequence_limit WHERE relation NOT IN (SELECT seqrelid FROM pg_sequence)`)
 	batch.Queue(`DELETE FROM cellshift.issued_range WHERE relation NOT IN (SELECT relation FROM cellshift.sequence_limit)`)
 	return errors.Join(err, current.conn.SendBatch(ctx, batch).Close(), current.getBlockedError())

@@ -97,6 +97,9 @@ func listSequences(ctx context.Context, q pg.Querier, schema *tenancy.Schema) (s
 		state.carriers[supplied] = true
 		typeLimit, isInteger := getTypeLimit(column)
 		if !isInteger || !plainDefaultPattern.MatchString(expression) {
+			if schema.AllowedSequenceJumps.Matches(name) {
+				expressionLimit = math.MaxInt32
+			}
 			state.inferredLimit = min(state.inferredLimit, state.getBound(expressionLimit))
 			return nil
 		}

@@ -21,7 +21,7 @@ const tableOIDsSQL = `ARRAY(SELECT to_regclass(unnest($1::text[])))`
 // formatWidthLimitSQL returns the highest value of operandSQL that the calls of lpad and to_char in a column named expression do not truncate, or NULL.
 func formatWidthLimitSQL(operandSQL string) string {
 	return `(SELECT min(10::numeric ^ least(19, digit_count)) - 1
-	FROM regexp_matches(expression, '\m(?:lpad|to_char)\(\(*("(?:[^"]|"")+"|\w+)[^,%]*, (?:(\d+)|''((?:[^'']|'''')*)'')', 'g') AS matched,
+	FROM regexp_matches(expression, '\m(?:lpad|to_char)\(\(*("(?:[^"]|"")+"|\w+)(?:\(''[^'']*'')?[^,%&/<>=-]*, (?:(\d+)|''((?:[^'']|'''')*)'')', 'g') AS matched,
 	LATERAL coalesce(matched[2]::numeric, length(regexp_replace(regexp_replace(matched[3], '"[^"]*"', '', 'g'), '[.D].*|[^09]', '', 'g'))) AS digit_count
 	WHERE matched[1] = ` + operandSQL + ` AND digit_count > 0)`
 }

@@ -30,9 +30,11 @@ SELECT carrier_index, kind, class_oid::oid, object_oid, object_number, expressio
     WHEN expression ~ '%|\m(OR|CASE)\M|\(NOT ' THEN NULL
     WHEN kind = 'check' THEN (
         SELECT min(matched[3]::numeric - (matched[2] = '<')::integer)
-        FROM regexp_matches(expression, '\(\(?("(?:[^"]|"")+"|\w+)(?:\)::\w+)? (<=?) \(?''?(\d+)''?\)?(?:::\w+)?\)', 'g') AS matched WHERE matched[1] = operand)
+        FROM regexp_matches(expression, '(?<=^\(*|AND \(*)\(\(?("(?:[^"]|"")+"|\w+)(?:\)::\w+)? (<=?) \(?''?(\d+)''?\)?(?:::\w+)?\)(?=\)*(?:$| AND ))', 'g') AS matched WHERE matched[1] = operand)
     WHEN operand = 'nextval' AND strpos(expression, 'nextval(') = 0 THEN NULL
     WHEN replace(expression, 'nextval(', '(') ~ '[\w"]\(' THEN @width_limit@
+    -- An operator other than || can make the result smaller than the ID.
+    WHEN regexp_replace(expression, '''[^'']*''|"[^"]*"', '', 'g') ~ '[^\w\s():|]|[^|]\|[^|]|\mIS\M' THEN NULL
     WHEN result_type = ANY ('{smallint, integer}'::regtype[]) THEN CASE result_type WHEN 'smallint'::regtype THEN 32767 ELSE 2147483647 END
     WHEN result_type = ANY ('{varchar, bpchar}'::regtype[]) AND result_length > 0 THEN 10::numeric ^ least(19, result_length - (
         SELECT coalesce(sum(length(matched[1])), 0) FROM regexp_matches(expression, '''((?:[^'']|'''')*)''::(\w+)', 'g') AS matched WHERE matched[2] <> 'regclass')) - 1

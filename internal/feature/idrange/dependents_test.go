@@ -26,10 +26,14 @@ func TestSharesStayWithinDependentObjectsOrReportThem(t *testing.T) {
 			ADD slug text GENERATED ALWAYS AS (id::text || '-' || name) STORED, ADD bucket int GENERATED ALWAYS AS (id % 16) STORED,
 			ADD code text GENERATED ALWAYS AS (lpad(org_id::text, 4, '0')) STORED; CREATE VIEW listed AS SELECT id, lpad(name, 4) FROM items`, noLimit, nil},
 		"generated lpad":    {numberDDL + `text GENERATED ALWAYS AS ('INV-' || lpad(id::text, 6, '0')) STORED`, 999_999, nil},
+		"bit mask":          {numberDDL + `smallint GENERATED ALWAYS AS (id & 15) STORED`, noLimit, []string{"table column public.items.number"}},
+		"quotient":          {numberDDL + `varchar(9) GENERATED ALWAYS AS ('B-' || id / 1000000) STORED`, noLimit, []string{"table column public.items.number"}},
+		"padded shift":      {numberDDL + `text GENERATED ALWAYS AS (lpad((id >> 20)::text, 6, '0')) STORED`, noLimit, []string{"table column public.items.number"}},
 		"generated integer": {numberDDL + `int GENERATED ALWAYS AS (id) STORED`, math.MaxInt32, nil},
 		"to_char":           {numberDDL + `text DEFAULT to_char(nextval('items_id_seq'), '"R90-"FM000,000')`, 999_999, nil},
 		"varchar":           {numberDDL + `varchar(10) DEFAULT 'INV-' || nextval('items_id_seq')`, 999_999, nil},
 		"check":             {`ALTER TABLE items ADD CHECK (id BETWEEN 1 AND 99999)`, 99_999, nil},
+		"compared check":    {`ALTER TABLE items ADD is_system boolean, ADD CONSTRAINT reserved CHECK (is_system = (id < 100) AND (id < 100) = is_system)`, noLimit, []string{"table constraint reserved on public.items"}},
 		"domain":            {`CREATE DOMAIN item_key AS bigint CHECK (VALUE < 5000000000); ALTER TABLE items ALTER id TYPE item_key`, 4_999_999_999, nil},
 		"referencing check": {`CREATE TABLE parts (org_id bigint, item bigint REFERENCES items CHECK (item < 70000))`, 69_999, nil},
 		"partitions":        {partitionsDDL, 4_999_999, []string{"table public.items"}},
@@ -63,4 +67,17 @@ func TestSharesStayWithinDependentObjectsOrReportThem(t *testing.T) {
 			require.Greater(t, lastValue, min(testCase.expectedLimit/narrowGapDivisor, minWideGap), "the limit is too low")
 		})
 	}
+}
+
+func TestCellStoresAllowedSequenceJumps(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, wideDDL, "a")
+	f.assignIDRanges("a")
+	schema := f.loadSchema("a")
+	schema.AllowedSequenceJumps = tenancy.Patterns{"public.invoice_*"}
+	require.NoError(t, AssignIDRanges(t.Context(), f.store, "a", f.cells, schema))
+	const matchSQL = `SELECT count(*) FROM cellshift.sequence_setting WHERE 'public.invoice_id_seq' LIKE ANY (allowed_jumps)`
+	require.EqualValues(t, 1, f.queryInteger("a", matchSQL))
+	f.assignIDRanges("a")
+	require.Zero(t, f.queryInteger("a", matchSQL))
 }

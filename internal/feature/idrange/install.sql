@@ -31,6 +31,13 @@ CREATE TABLE IF NOT EXISTS cellshift.sequence_setting (
     cell_index integer NOT NULL
 );
 
+-- allowed_sequence_jumps of the tenancy file, as patterns of LIKE.
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'cellshift.sequence_setting'::regclass AND attname = 'allowed_jumps') THEN
+        ALTER TABLE cellshift.sequence_setting ADD allowed_jumps text[] NOT NULL DEFAULT '{}';
+    END IF;
+END $$;
+
 -- Each sequence's position at the latest purge. The purged tenant has values up to it, which max(id) no longer shows.
 CREATE TABLE IF NOT EXISTS cellshift.purged_position (
     sequence_name text PRIMARY KEY,
@@ -410,7 +417,7 @@ BEGIN
         )
         SELECT seqrelid, is_limited, array_agg(column_name || ' ') AS column_prefixes, array_agg(table_oid) AS table_oids, array_agg(attname) AS column_names,
             array_agg(least(CASE atttypid WHEN 'smallint'::regtype THEN 32767 WHEN 'integer'::regtype THEN 2147483647 END,
-                CASE WHEN expression !~ '^nextval\([^()]*\)$' THEN @expression_limit@ END)::numeric) AS max_values,
+                CASE WHEN expression !~ '^nextval\([^()]*\)$' THEN 2147483647 END)::numeric) AS max_values,
             min(CASE WHEN NOT is_new_use THEN NULL WHEN NOT cellshift.is_new_column(member_oid, member_column_number) THEN column_name END) AS old_column,
             min(column_name) FILTER (WHERE is_new_use) AS new_column
         FROM sequence_use JOIN cellshift.declared_sequence ON seqrelid = sequence_oid AND NOT seqcycle AND (is_new_use OR NOT is_limited)
@@ -419,7 +426,8 @@ BEGIN
         WHERE EXISTS (TABLE cellshift.sequence_setting) GROUP BY seqrelid, is_limited
     LOOP
         CONTINUE WHEN candidate.is_limited AND candidate.old_column IS NULL;
-        dependent_limits := ARRAY(SELECT max_value FROM (@dependents@) AS dependent WHERE max_value IS NOT NULL);
+        dependent_limits := ARRAY(SELECT max_value FROM (@dependents@) AS dependent WHERE max_value IS NOT NULL AND NOT EXISTS (
+            SELECT FROM cellshift.sequence_setting WHERE (pg_identify_object('pg_class'::regclass, candidate.seqrelid, 0)).identity LIKE ANY (allowed_jumps)));
         PERFORM cellshift.limit_new_sequence(candidate.seqrelid, candidate.column_prefixes, candidate.max_values || dependent_limits, candidate.old_column, CASE WHEN NOT EXISTS (
             SELECT FROM cellshift.table_column_count JOIN cellshift.fenced_table USING (relation) WHERE candidate.seqrelid::regclass = ANY (sequences)) THEN candidate.new_column END);
     END LOOP;

@@ -34,6 +34,9 @@ type survey struct {
 	cellIndex    int
 	sequences    []*sequence
 	orderedNames []string
+	// allowedJumps has the tenancy file's allowed_sequence_jumps as patterns of LIKE, and hasCurrentSettings is true if the cell has stored them.
+	allowedJumps       []string
+	hasCurrentSettings bool
 	// knownCells are the cells that the fence has recorded.
 	knownCells []domain.CellName
 	// limitedNames are the sequences whose limits Cellshift has replaced, and supplyingNames those that can supply tenants' rows.
@@ -81,7 +84,7 @@ func connectSurvey(ctx context.Context, name domain.CellName, dsn domain.DSN) (*
 }
 
 func (s *survey) readCell(ctx context.Context, schema *tenancy.Schema, hasIDRangeTable, hasLimitTable bool) (err error) {
-	s.maxLockTimeout = schema.SequenceLockTimeout
+	s.maxLockTimeout, s.allowedJumps = schema.SequenceLockTimeout, schema.AllowedSequenceJumps.FormatLikePatterns()
 	s.sequences, s.supplyingNames, err = listSequences(ctx, s.conn, schema)
 	if err != nil {
 		return err
@@ -159,8 +162,11 @@ func (s *survey) queueIDRangeReads(batch *pgx.Batch) {
 	batch.Queue(`SELECT pg_advisory_xact_lock_shared($1)`, idRangeLockKey)
 	batch.Queue(`SELECT concat_ws('/', $1::text, (SELECT oid FROM pg_database WHERE datname = current_database()),
 			'cellshift.sequence_share'::regclass::oid, left(pg_walfile_name(pg_current_wal_lsn()), 8)), extract(epoch FROM pg_postmaster_start_time())::text,
-		COALESCE((SELECT cell_index FROM cellshift.sequence_setting), -1)`, s.cellName).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&s.databaseID, &s.serverStart, &s.cellIndex) })
+		COALESCE((SELECT cell_index FROM cellshift.sequence_setting), -1),
+		EXISTS (SELECT FROM cellshift.sequence_setting s WHERE to_jsonb(s) -> 'allowed_jumps' = to_jsonb(coalesce($2::text[], '{}')))`, s.cellName, s.allowedJumps).
+		QueryRow(func(row pgx.Row) error {
+			return row.Scan(&s.databaseID, &s.serverStart, &s.cellIndex, &s.hasCurrentSettings)
+		})
 	batch.Queue(`SELECT sequence_name, is_descending, holder, first_value, last_value, base_value, ` + remapBaseSQL + `, is_ordered
 		FROM cellshift.sequence_share s ORDER BY sequence_name COLLATE "C"`).Query(s.scanIDRanges)
 }
