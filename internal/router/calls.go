@@ -73,8 +73,9 @@ func (tr *translator) checkCalls(info *sqlscan.Statement, sql string, arguments 
 		return err
 	}
 	tr.transaction.effects |= effects.Flags
-	if tr.standby != nil && ((effects.Flags | info.Flags).Has(sqlscan.FlagTakesAdvisoryLock|sqlscan.FlagReadsSequencePosition|unreadableEffects) ||
-		info.Kind.AccessesData() && tr.group.Catalog.NamesSequenceRelation(sql, tr.settings.parameters.HasBackslashEscapes)) {
+	catalog, hasEscapes := &tr.group.Catalog, tr.settings.parameters.HasBackslashEscapes
+	if tr.standby != nil && ((effects.Flags | info.Flags).Has(sqlscan.FlagTakesAdvisoryLock|sqlscan.FlagReadsSequencePosition|unreadableEffects) || effects.NeedsPrimary ||
+		info.Kind.AccessesData() && (catalog.NamesSequenceRelation(sql, hasEscapes) || catalog.ReadsServerState(sql, hasEscapes))) {
 		return tr.refuseStandbyLock()
 	}
 	// A transaction block on a standby is READ ONLY, so the primary would refuse its write too.

@@ -36,6 +36,9 @@ func (g readGuard) needsImplicitCommitGuard() bool {
 
 // sendCommitGuard queues the guard of findCommitGuard, if there is one.
 func (g readGuard) sendCommitGuard(info *sqlscan.Statement) {
+	if info.Kind == sqlscan.KindCommit {
+		g.sendDeferredRestrictionCheck()
+	}
 	switch template := g.findCommitGuard(info, g.requestAttempt.isGuarded); template {
 	case "":
 	case commitGuardSQL:

@@ -40,10 +40,11 @@ func (tr *translator) listFollowUps(info *sqlscan.Statement, sql string) (follow
 	if tr.needsGlobalReadCheck(info) && !info.IsChannelCommand(sql) {
 		followUps = append(followUps, followUp{checkGlobalReadsSQL, originRouter, true})
 	}
-	if tr.needsSequencePositionCheck(info) {
+	if tr.needsSequencePositionCheck(info) || tr.needsLockCheck(info) && !info.IsChannelCommand(sql) {
 		followUps = append(followUps, followUp{tr.transaction.formatTenantSQL(checkOwnerSQL), originRouter, true})
 	}
-	if isPossible, _ := tr.guard.findHiddenRoleReset(info, sql); isPossible {
+	if isPossible, isNamed := tr.guard.findHiddenRoleReset(info, sql); isPossible {
+		tr.transaction.mayResetRole = tr.transaction.mayResetRole || isNamed
 		// A statement that commits by itself has the restricted role for the session, so the check also works after its commit.
 		followUps = append(followUps, followUp{checkRestrictionSQL, originRestrictionCheck, false})
 	}
@@ -71,10 +72,20 @@ func (tr *translator) needsGlobalReadCheck(info *sqlscan.Statement) bool {
 	return t.tenant != nil && !t.isStandalone && info.Kind.AccessesData() && info.Kind != sqlscan.KindCopyIn && tr.group.Catalog.HasGlobalTables()
 }
 
-// needsSequencePositionCheck reports whether info can see a sequence that a seal after the guard has exhausted. A standby's results are always checked.
+// needsSequencePositionCheck reports whether info can see a sequence that a seal after the guard has exhausted.
 func (tr *translator) needsSequencePositionCheck(info *sqlscan.Statement) bool {
+	return tr.transaction.effects.Has(sqlscan.FlagReadsSequencePosition) && tr.canCheckOwnerAfter(info)
+}
+
+// needsLockCheck reports whether info can be granted a session-level advisory lock. After a seal, that lock excludes no client of the new owner.
+func (tr *translator) needsLockCheck(info *sqlscan.Statement) bool {
+	return tr.transaction.effects.Has(sqlscan.FlagTakesSessionLock) && tr.canCheckOwnerAfter(info)
+}
+
+// canCheckOwnerAfter is false on a standby, whose results are always checked.
+func (tr *translator) canCheckOwnerAfter(info *sqlscan.Statement) bool {
 	t := &tr.transaction
-	return t.effects.Has(sqlscan.FlagReadsSequencePosition) && t.tenant != nil && tr.standby == nil && !t.isStandalone && info.Kind.AccessesData() && info.Kind != sqlscan.KindCopyIn
+	return t.tenant != nil && tr.standby == nil && !t.isStandalone && info.Kind.AccessesData() && info.Kind != sqlscan.KindCopyIn
 }
 
 func (tr *translator) sendFollowUps(followUps []followUp) {

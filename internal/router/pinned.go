@@ -1,21 +1,29 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cellshift/cellshift/internal/domain"
 	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/router/pool"
 	"github.com/cellshift/cellshift/internal/router/routes"
 	"github.com/cellshift/cellshift/internal/router/wire"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // routeCheckInterval is how soon a pinned session notices that its tenant has moved.
 const routeCheckInterval = 50 * time.Millisecond
+
+// ownerPollInterval is how often an idle pinned session asks its cell instead, while the router has no controllers.
+const ownerPollInterval = 2 * time.Second
 
 var errPinningTenantMoved = errors.New("a tenant for which the session has state has moved")
 
@@ -23,6 +31,9 @@ var errPinningTenantMoved = errors.New("a tenant for which the session has state
 // Its result is a timeout if the wait was interrupted.
 func (k *stateKeeper) waitWhilePinned() error {
 	if err := k.checkPinnedRoute(); err != nil || k.client.HasInput() {
+		return err
+	}
+	if err := k.pollPinningTenants(); err != nil {
 		return err
 	}
 	var isStopped atomic.Bool
@@ -37,11 +48,9 @@ func (k *stateKeeper) waitWhilePinned() error {
 	_, _, err := k.client.PeekHeader()
 	isStopped.Store(true)
 	_ = k.backend.SetReadDeadline(time.Now())
-	if relayErr := <-relayResult; relayErr != nil {
-		return relayErr
-	}
+	relayErr := <-relayResult
 	_ = k.backend.SetReadDeadline(time.Time{})
-	return err
+	return cmp.Or(relayErr, err)
 }
 
 func (k *stateKeeper) relayNotifications(isStopped *atomic.Bool) error {
@@ -53,7 +62,38 @@ func (k *stateKeeper) relayNotifications(isStopped *atomic.Bool) error {
 		if err := k.relayNotification(); err != nil {
 			return err
 		}
+		if k.isOwnerPollDue() {
+			// The session's goroutine makes the query, since it can interrupt this one's reads.
+			return os.ErrDeadlineExceeded
+		}
 	}
+}
+
+func (k *stateKeeper) isOwnerPollDue() bool {
+	return len(k.pinningTenants) > 0 && k.isSynchronized && k.backend.Status == wire.StatusIdle && !k.transaction.isExplicit() &&
+		time.Since(k.ownerPollTime) >= ownerPollInterval && !k.router.routes.IsCurrent()
+}
+
+// pollPinningTenants ends an idle session if the cell no longer owns a tenant for which it has state, and the router may not learn of that.
+func (k *stateKeeper) pollPinningTenants() error {
+	if !k.isOwnerPollDue() {
+		return nil
+	}
+	keys := sliceutil.Map(k.pinningTenants, func(pinning pinningTenant) string { return pool.EncodeText(string(pinning.tenant.Key)) })
+	rows, err := k.backend.Query("SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = '100ms'; SET LOCAL cellshift.max_wait_ms = 0; " +
+		"SELECT cellshift.is_owned(key) FROM pg_catalog.unnest(ARRAY[" + strings.Join(keys, ", ") + "]) AS key")
+	k.ownerPollTime = time.Now()
+	if err != nil && !pool.IsStatementError(err) {
+		k.discardBackend()
+		return newLostBackendError(err, false)
+	}
+	if slices.ContainsFunc(rows, func(row []string) bool { return row[0] == "f" }) {
+		return newPinnedCutoverError()
+	}
+	k.takeBuffers()
+	defer k.releaseBuffers()
+	k.relayBackendReports()
+	return k.client.Flush()
 }
 
 func (k *stateKeeper) relayNotification() error {

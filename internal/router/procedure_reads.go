@@ -15,16 +15,16 @@ import (
 
 // waitForProcedureReads precedes the response to a procedure. One that has outlasted its tenant's seal can have read global rows that
 // the next owner lacks. It can also have committed, so it is not refused: the response waits until that owner has those rows.
-// If it can have notified, the client gets an error, because the listeners have moved.
+// If it can have notified or taken a session lock, the client gets an error, because the listeners and the lock's other users have moved.
 func (e *exchange) waitForProcedureReads() error {
 	t := &e.transaction
-	mayHaveNotified := t.isStandalone && t.effects.Has(sqlscan.FlagNotifies) && e.requestAttempt.failure == nil
-	if !e.backend.MayHaveProcedureLock() || e.backend.Status != wire.StatusIdle || t.tenant == nil || !mayHaveNotified && !e.group.Catalog.HasGlobalTables() {
+	hasCellEffect := t.isStandalone && t.effects.Has(sqlscan.FlagNotifies|sqlscan.FlagTakesSessionLock) && e.requestAttempt.failure == nil
+	if !e.backend.MayHaveProcedureLock() || e.backend.Status != wire.StatusIdle || t.tenant == nil || !hasCellEffect && !e.group.Catalog.HasGlobalTables() {
 		return nil
 	}
 	// The release of the procedure's lock reports a lost connection.
 	refusal, _ := e.findLateRefusal()
-	if refusal != nil && mayHaveNotified {
+	if refusal != nil && hasCellEffect {
 		e.client.Output = wire.AppendError(e.client.Output, newLateCutoverError())
 	}
 	if refusal == nil || refusal.Owner == "" || !e.group.Catalog.HasGlobalTables() {
@@ -36,7 +36,7 @@ func (e *exchange) waitForProcedureReads() error {
 func newLateCutoverError() *pgconn.PgError {
 	refusedRequests.Inc()
 	failure := newError(pgerrcode.ObjectNotInPrerequisiteState, "a cutover began during this request, which has run to its end on the previous cell")
-	failure.Detail = "Its notifications can have reached no listener, and the position of a sequence that it has read can be wrong. Its writes have been applied."
+	failure.Detail = "Its notifications can have reached no listener, its advisory locks exclude nobody, and the position of a sequence that it has read can be wrong. Its writes have been applied."
 	return failure
 }
 

@@ -139,7 +139,11 @@ func (s *session) replayTransaction() error {
 	failed, failedAttempt, failedOutput := s.transaction, s.requestAttempt, slices.Clone(s.client.Output)
 	failedStatements := s.statements
 	failedStatements.named = maps.Clone(failedStatements.named)
-	current := s.request
+	current, reported := s.request, s.settings.parameters.Clone()
+	afterRollback := reported.Clone()
+	if s.backend != nil && s.rollBack() == nil {
+		afterRollback = s.backend.Parameters.Clone()
+	}
 	s.state.abandonBackend()
 	s.undoStatementChanges(0)
 	for _, recorded := range slices.Backward(h.requests) {
@@ -149,7 +153,8 @@ func (s *session) replayTransaction() error {
 	s.portals.removeAll()
 	s.transaction, s.client.Output, s.wait.inherited = h.start, s.client.Output[:0], max(s.wait.inherited, time.Since(h.requestStart))
 	isEqual, err := s.repeatHistory()
-	s.request, s.history = current, nil
+	// The client has seen no ParameterStatus of the replay.
+	s.request, s.history, s.settings.parameters = current, nil, reported
 	if err != nil {
 		return err
 	}
@@ -163,6 +168,7 @@ func (s *session) replayTransaction() error {
 	// Without its prelude, the transaction accepts only a rollback as a whole.
 	failed.prelude, failed.replayFailure = nil, failedAttempt.failure
 	s.transaction, s.requestAttempt, s.statements, s.client.Output = failed, failedAttempt, failedStatements, append(s.client.Output[:0], failedOutput...)
+	s.settings.reportParameters(&s.client, afterRollback)
 	return nil
 }
 

@@ -34,6 +34,8 @@ const (
 	originReplayProbe
 	originTenantCheck
 	originRestrictionCheck
+	// originDeferredRestrictionCheck is both originRestrictionCheck and originCommitGuard.
+	originDeferredRestrictionCheck
 	originCopyDescription
 	originTypeCatalog
 	originSettingProbe
@@ -324,7 +326,7 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 	case current.getOrigin() == originTenantCheck && failure.Code == pgerrcode.InvalidTextRepresentation && failure.Where == "":
 		failure = newComputedTenantError()
 		message = wire.AppendError(nil, failure)
-	case current.getOrigin() == originRestrictionCheck && failure.Code == pgerrcode.InvalidTextRepresentation && failure.Where == "":
+	case (current.getOrigin() == originRestrictionCheck || current.source == originDeferredRestrictionCheck) && failure.Code == pgerrcode.InvalidTextRepresentation && failure.Where == "":
 		failure = newRoleResetError()
 		failure.Detail = "The statement has run, and its results are invalid. Outside a transaction block, a procedure or a query string can have committed."
 		message = wire.AppendError(nil, failure)
@@ -386,7 +388,7 @@ func (r responseReader) handleError(current *expectation, message wire.Message) 
 	if current.source == originBegin {
 		r.transaction.blockState = blockUnbegun
 	}
-	r.transaction.isCommitFailed = current.getOrigin() == originCommitGuard && failure.Position == 0 // The server parses a whole script before it runs the guard.
+	r.transaction.isCommitFailed = (current.getOrigin() == originCommitGuard || current.source == originDeferredRestrictionCheck) && failure.Position == 0 // The server parses a whole script before it runs the guard.
 	r.recordFailure(failure)
 	r.client.Output = append(r.client.Output, message...)
 	return nil

@@ -25,6 +25,9 @@ const (
 // tableUsePattern matches each statement or code block that can read or write a table without calling a function.
 var tableUsePattern = regexp.MustCompile(`(?i)\b(from|table|insert|update|merge|truncate|copy|execute)\b`)
 
+// runDeferredTriggersStatement is a block, because the server warns of SET CONSTRAINTS in an implicit transaction.
+var runDeferredTriggersStatement = pool.NewInternalStatement("DO 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; END'")
+
 var roleSettingPattern = regexp.MustCompile(`(?i)\b(role|session.authorization)\b`)
 
 // needsRestriction reports whether the transaction must run in its login's restricted role, as it would on a direct connection.
@@ -102,6 +105,16 @@ func (g readGuard) findHiddenRoleReset(info *sqlscan.Statement, sql string) (isP
 // assignsRole reports whether sql, which accesses data, can itself change the role.
 func assignsRole(info *sqlscan.Statement, sql string) bool {
 	return info.Flags.Has(sqlscan.FlagLocal|sqlscan.FlagChangesSettings) && !info.Flags.Has(sqlscan.FlagRunsDynamicSQL) && roleSettingPattern.MatchString(sql)
+}
+
+// sendDeferredRestrictionCheck precedes the commit of a transaction with mayResetRole. It runs the deferred triggers, which no check could follow otherwise.
+func (g readGuard) sendDeferredRestrictionCheck() {
+	if t := &g.transaction; !t.mayResetRole || !t.hasSnapshot() || t.isFailed() || t.isSkipping || !g.needsRestriction() || !g.group.Catalog.HasRuleOrDeferrableTrigger() {
+		return
+	}
+	g.sendInternal(pool.NewInternalStatement(g.formatRestriction(true)), noArguments, originCommitGuard)
+	g.sendInternal(runDeferredTriggersStatement, noArguments, originCommitGuard)
+	g.sendInternal(pool.NewInternalStatement(checkRestrictionSQL), noArguments, originDeferredRestrictionCheck)
 }
 
 func (g readGuard) sendRoleAssignment(isLocal bool) {

@@ -23,6 +23,8 @@ type lateChecks struct {
 	readsGlobalTables, readsSequencePosition bool
 	// mayNotify covers the cell's triggers and opaque code, and namesNotification only the text.
 	mayNotify, namesNotification bool
+	// mayLock and namesLock are their counterparts for a session-level advisory lock.
+	mayLock, namesLock bool
 }
 
 // runUneditedScript sends sql as the client wrote it, which is what current_query() and the server's log show. One guard precedes it.
@@ -110,17 +112,20 @@ func (tr *translator) recordScript(sent *script, statements []sqlscan.Statement)
 		}
 		checks.readsGlobalTables = checks.readsGlobalTables || tr.needsGlobalReadCheck(info)
 		checks.readsSequencePosition = checks.readsSequencePosition || tr.needsSequencePositionCheck(info)
+		checks.namesLock = checks.namesLock || info.Flags.Has(sqlscan.FlagTakesSessionLock)
 		checks.namesNotification = checks.namesNotification || info.Flags.Has(sqlscan.FlagNotifies)
 	}
 	checks.mayNotify = hasAccessedData && t.effects.Has(sqlscan.FlagNotifies)
+	checks.mayLock = hasAccessedData && t.effects.Has(sqlscan.FlagTakesSessionLock)
 	return followUps, checks
 }
 
 // runLateChecks asks whether a seal has followed the guard of sent. Its transactions have ended, so they are treated like those of a procedure.
 func (tr *translator) runLateChecks(checks lateChecks, sent *script, hasCommittedImplicitly bool) error {
-	// A freeze waits for a transaction that has written, so its notifications precede the seal.
+	// A freeze waits for a transaction that has written, so its notifications and locks precede the seal.
 	hasCommitted := tr.requestAttempt.hasCommitted() || hasCommittedImplicitly
-	mustFail := tr.requestAttempt.failure == nil && (checks.readsSequencePosition || checks.mayNotify && hasCommitted && (checks.namesNotification || sent.hasCommitWithoutWrite))
+	mustFail := tr.requestAttempt.failure == nil && (checks.readsSequencePosition || checks.mayNotify && hasCommitted && (checks.namesNotification || sent.hasCommitWithoutWrite) ||
+		checks.mayLock && (checks.namesLock || sent.hasCommitWithoutWrite))
 	if !mustFail && !checks.readsGlobalTables || sent.completedCount == 0 || tr.transaction.tenant == nil || tr.standby != nil {
 		return nil
 	}

@@ -102,13 +102,13 @@ func (tr *translator) replaceStandbyResults() error {
 }
 
 // refuseStandbyLock keeps a statement that can take an advisory lock or pin its session off a standby, whose locks exclude no session of the primary.
-// It also serves a read of a sequence, whose position on a standby is up to 32 values ahead.
+// It also serves a read of a sequence, whose position on a standby is up to 32 values ahead, and of state that a standby lacks.
 func (e *exchange) refuseStandbyLock() error {
 	if e.requestAttempt.isReplayable() {
 		return e.scheduleRetry(retry{reason: retryOnPrimary})
 	}
 	e.avoidsStandbys = true
-	return e.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the statement can take an advisory lock, read the position of a sequence or create session state, and its transaction runs on a standby"),
+	return e.failStatement(addHint(newError(pgerrcode.SerializationFailure, "the statement can take an advisory lock, read the position of a sequence or other state of the primary, or create session state, and its transaction runs on a standby"),
 		"Retry the transaction. This session now uses the primary."))
 }
 

@@ -2,6 +2,7 @@ package router
 
 import (
 	"slices"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -33,6 +34,8 @@ type stateKeeper struct {
 	lastTenant pinningTenant
 	// lockingTenants are those whose transactions can have left a session lock on that backend, which nothing has checked yet.
 	lockingTenants []pinningTenant
+	// ownerPollTime is the end of the last query of pollPinningTenants.
+	ownerPollTime time.Time
 	// hasSeed means that the session has seeded random() since its last DISCARD ALL. It implies isPinned between transactions.
 	hasSeed bool
 	// hasHiddenSettings means that the backend can have a setting whose name the router does not know, or which it may not assign. It implies isPinned between transactions.

@@ -42,6 +42,8 @@ type transaction struct {
 	guard      guardState
 	// hasPossibleLock means that a statement has reached code that can take a session lock, and does not name one.
 	hasPossibleLock bool
+	// mayResetRole means that a restricted statement can have reached code whose text resets the role.
+	mayResetRole bool
 	// isCommitFailed means that the guard before COMMIT has failed.
 	isCommitFailed bool
 	// replayFailure is the error of a transaction whose replay has failed, or nil.

@@ -93,6 +93,9 @@ func (tr *translator) translateSync() error {
 
 // sendCommittingSync queues the Sync that ends a request, after the guard of an implicit transaction's commit.
 func (tr *translator) sendCommittingSync() {
+	if t := &tr.transaction; !t.isExplicit() && !t.isStandalone {
+		tr.guard.sendDeferredRestrictionCheck()
+	}
 	if tr.guard.needsImplicitCommitGuard() {
 		tr.guard.sendGuardStatement(guardForm{sql: notificationGuardSQL}, 0, originCommitGuard)
 	}

@@ -315,6 +315,13 @@ type Parameters struct {
 
 var parameterSeed = maphash.MakeSeed()
 
+// Clone returns a copy that shares no memory.
+func (p *Parameters) Clone() Parameters {
+	cloned := *p
+	cloned.Values = maps.Clone(p.Values)
+	return cloned
+}
+
 // Set assigns one value.
 func (p *Parameters) Set(name, value string) {
 	if p.Values == nil {

@@ -95,6 +95,11 @@ func (c *StateCatalog) ReadsSeedingView(sql string, hasBackslashEscapes bool) bo
 	return c.code.Load().ReadsSeedingView(sql, hasBackslashEscapes)
 }
 
+// ReadsServerState reports whether sql can read state that a standby does not receive.
+func (c *StateCatalog) ReadsServerState(sql string, hasBackslashEscapes bool) bool {
+	return c.code.Load().ReadsServerState(sql, hasBackslashEscapes)
+}
+
 // getStamp returns that of the summary, or an earlier one.
 func (c *StateCatalog) getStamp() cellcode.Stamp {
 	if analysis := c.analysis.Load(); analysis != nil {

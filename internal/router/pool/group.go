@@ -3,7 +3,6 @@ package pool
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -116,8 +115,7 @@ func (g *Group) StoreLoginParameters(settings *Settings, parameters Parameters) 
 	if len(g.loginParameters) == maxEntryCount {
 		clear(g.loginParameters)
 	}
-	parameters.Values = maps.Clone(parameters.Values)
-	g.loginParameters[settings.key.Value()] = parameters
+	g.loginParameters[settings.key.Value()] = parameters.Clone()
 }
 
 // QueryPrimary runs the router's own SQL on the primary.

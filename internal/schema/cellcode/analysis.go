@@ -18,7 +18,7 @@ import (
 )
 
 // encodingVersion must change with the meaning of a stored analysis, which includes the values of sqlscan.Flags. A router ignores one of another version.
-const encodingVersion = 11
+const encodingVersion = 12
 
 // UnknownVersion stands for the versions of a cell whose event triggers advance none. It equals no version.
 const UnknownVersion Version = -1

@@ -20,6 +20,10 @@ const (
 	sequenceRelationMarker = "sequence relation"
 	// seedingViewMarker has the name of a view that calls setseed, or reads such a view.
 	seedingViewMarker = "seeding view"
+	// serverViewMarker has the name of a view of serverViewsSQL, or of one that reads such a view.
+	serverViewMarker = "server view"
+	// unloggedTableMarker reports an unlogged relation of the application.
+	unloggedTableMarker = "unlogged table"
 	// ruleOrTriggerMarker reports a rule that is not a view's, or a deferrable trigger of the application.
 	ruleOrTriggerMarker = "rule or trigger"
 	// globalTableMarker reports a cell with global tables.
@@ -93,7 +97,9 @@ type Summary struct {
 	SequenceRelations                           SequenceRelations
 	// SeedingViews are the names of seedingViewMarker. As a part of ReadEffects, one unused view would pin every session.
 	SeedingViews []string
-	HiddenState  HiddenState
+	// ServerViews are the names of serverViewMarker.
+	ServerViews []string
+	HiddenState HiddenState
 }
 
 // ReadsSeedingView reports whether sql can read a view that calls setseed.
@@ -132,6 +138,8 @@ type CallEffects struct {
 	MayDefineSetting, MayTakeSessionLock bool
 	// MayHideWrite means that the call can succeed on a standby without a write that it makes on a primary.
 	MayHideWrite bool
+	// NeedsPrimary means that even a read can give another result on a standby: it reads the server's state, or can catch the refusal of an unlogged table.
+	NeedsPrimary bool
 	// Flags is a subset of serverLocalFlags, FlagSeedsRandom, FlagMayUnpin, FlagHidesSettingName, FlagComputesSettingName, FlagReadsSequencePosition and FlagWritesUnfenced.
 	Flags sqlscan.Flags
 }
@@ -171,7 +179,8 @@ func (e CallEffects) Merge(other CallEffects) CallEffects {
 		AssignsTenant: e.AssignsTenant || other.AssignsTenant, ChangesProcess: e.ChangesProcess || other.ChangesProcess,
 		AssignsComputedName: e.AssignsComputedName || other.AssignsComputedName, ReadsRows: e.ReadsRows || other.ReadsRows, ReadsUnknownSetting: e.ReadsUnknownSetting || other.ReadsUnknownSetting,
 		MayDefineSetting: e.MayDefineSetting || other.MayDefineSetting, MayTakeSessionLock: e.MayTakeSessionLock || other.MayTakeSessionLock,
-		ReadsSequenceState: e.ReadsSequenceState || other.ReadsSequenceState, MayHideWrite: e.MayHideWrite || other.MayHideWrite, Flags: e.Flags | other.Flags,
+		ReadsSequenceState: e.ReadsSequenceState || other.ReadsSequenceState, MayHideWrite: e.MayHideWrite || other.MayHideWrite,
+		NeedsPrimary: e.NeedsPrimary || other.NeedsPrimary, Flags: e.Flags | other.Flags,
 	}
 }
 
@@ -184,7 +193,7 @@ func (e CallEffects) GetRowFlags() sqlscan.Flags {
 }
 
 func (e CallEffects) isEmpty() bool {
-	return len(e.NamePrefixes) == 0 && len(e.ResetSettings) == 0 && !e.AssignsTenant && !e.ChangesProcess && !e.ReadsSequenceState && !e.MayHideWrite && !e.ReadsRows && !e.ReadsUnknownSetting && e.Flags == 0
+	return len(e.NamePrefixes) == 0 && len(e.ResetSettings) == 0 && !e.AssignsTenant && !e.ChangesProcess && !e.ReadsSequenceState && !e.MayHideWrite && !e.NeedsPrimary && !e.ReadsRows && !e.ReadsUnknownSetting && e.Flags == 0
 }
 
 // MergeSets returns the sorted union.
@@ -237,9 +246,15 @@ func summarizeCode(rows [][]string) *Summary {
 	rows = slices.DeleteFunc(rows, func(row []string) bool {
 		return row[1] == lockSourceMarker || row[1] == eventTriggerMarker || row[1] == noLockMarker
 	})
+	hasUnloggedTable := false
 	for _, row := range rows {
-		if row[1] == seedingViewMarker {
+		switch row[1] {
+		case seedingViewMarker:
 			summary.SeedingViews = append(summary.SeedingViews, row[2])
+		case serverViewMarker:
+			summary.ServerViews = append(summary.ServerViews, row[2])
+		case unloggedTableMarker:
+			hasUnloggedTable = true
 		}
 	}
 	for _, row := range rows {
@@ -252,7 +267,7 @@ func summarizeCode(rows [][]string) *Summary {
 		switch language {
 		case cachedSequenceMarker:
 			summary.HasCachedSequence = true
-		case tenantSequenceMarker, sequenceRelationMarker, seedingViewMarker:
+		case tenantSequenceMarker, sequenceRelationMarker, seedingViewMarker, serverViewMarker, unloggedTableMarker:
 		case ruleOrTriggerMarker:
 			summary.HasRuleOrDeferrableTrigger = true
 		case globalTableMarker:
@@ -282,6 +297,7 @@ func summarizeCode(rows [][]string) *Summary {
 			effects := newCallEffects(text, scanned)
 			effects.ReadsUnknownSetting = nullable.HasUnknownName
 			effects.MayHideWrite = language == "plpgsql" && row[3] != "t" && hiddenWritePattern.MatchString(text)
+			effects.NeedsPrimary = effects.MayHideWrite && hasUnloggedTable || name != "" && summary.ReadsServerState(text, false)
 			ownEffects[name] = ownEffects[name].Merge(effects)
 		default:
 			summary.Risks, summary.CustomNames = AllRisks, sqlscan.AppendSettingNames(summary.CustomNames, text)
@@ -326,7 +342,10 @@ func (s *Summary) addImplicitEffects(effects CallEffects, isCalledByRead bool) {
 	s.ReadsSequenceState = s.ReadsSequenceState || effects.ReadsSequenceState
 	effects.Flags |= effects.GetRowFlags()
 	// A default or a trigger calls nextval for a write, which the fence sees.
-	effects = CallEffects{Flags: effects.Flags &^ sqlscan.FlagWritesUnfenced, ResetSettings: effects.ResetSettings, MayHideWrite: effects.MayHideWrite, ReadsUnknownSetting: effects.ReadsUnknownSetting}
+	effects = CallEffects{
+		Flags: effects.Flags &^ sqlscan.FlagWritesUnfenced, ResetSettings: effects.ResetSettings, MayHideWrite: effects.MayHideWrite, ReadsUnknownSetting: effects.ReadsUnknownSetting,
+		NeedsPrimary: effects.NeedsPrimary && isCalledByRead,
+	}
 	s.WriteEffects = s.WriteEffects.Merge(effects)
 	if isCalledByRead {
 		s.ReadEffects = s.ReadEffects.Merge(effects)
