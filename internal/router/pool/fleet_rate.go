@@ -32,8 +32,16 @@ func (r fleetRate) getInterval(routerCount int) time.Duration {
 
 // getRandomInterval has a mean of about getInterval. It separates routers that have seen the same event.
 func (r fleetRate) getRandomInterval(routerCount int) time.Duration {
-	interval := r.getInterval(routerCount)
-	return max(interval/2+rand.N(interval+1), r.minInterval)
+	return r.drawInterval(routerCount, nil)
+}
+
+// drawInterval is getRandomInterval with the numbers of random, or of the global source if that is nil.
+func (r fleetRate) drawInterval(routerCount int, random *rand.Rand) time.Duration {
+	interval, draw := r.getInterval(routerCount), rand.Int64N
+	if random != nil {
+		draw = random.Int64N
+	}
+	return max(interval/2+time.Duration(draw(int64(interval)+1)), r.minInterval)
 }
 
 // GetLoginDelay returns a random time for which a login check should wait. Its connection is

@@ -60,6 +60,8 @@ type sizer struct {
 	// saturatedGrowthTime is when a saturated server can get its next backend, or zero if the server was not saturated at the last decision.
 	saturatedGrowthTime time.Time
 	backlogTime         time.Time
+	// intervalSource is nil unless a simulation needs repeatable intervals.
+	intervalSource *rand.Rand
 }
 
 // recordLoad follows each change of its arguments.
@@ -100,7 +102,7 @@ func (s *sizer) growForQueue(now time.Time, openCount, blockedCount, waiterCount
 	case !s.delay.isSaturated():
 		addedCount, s.saturatedGrowthTime = max(openCount/growthDivisor, 1), time.Time{}
 	case s.saturatedGrowthTime.IsZero():
-		s.saturatedGrowthTime = now.Add(saturatedGrowthRate.getRandomInterval(routerCount))
+		s.saturatedGrowthTime = now.Add(saturatedGrowthRate.drawInterval(routerCount, s.intervalSource))
 		return false
 	case now.Before(s.saturatedGrowthTime):
 		return false

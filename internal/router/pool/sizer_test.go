@@ -31,6 +31,7 @@ const (
 
 func newSimulation(routerCount, coreCount int, cpuTime, networkTime time.Duration) *simulation {
 	s := &simulation{now: time.Unix(1, 0), random: rand.New(rand.NewPCG(1, 2)), routerCount: routerCount, coreCount: coreCount, cpuTime: cpuTime, networkTime: networkTime}
+	s.intervalSource = rand.New(rand.NewPCG(1, 2))
 	s.delay.recordBaseline(s.now, simulatedBaseline)
 	return s
 }
