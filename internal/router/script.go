@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -61,8 +62,10 @@ func (tr *translator) sendCheckedScript(sql string, statements []sqlscan.Stateme
 	if err == nil {
 		err = tr.receiveResponses()
 	}
-	tr.recordDeallocations(statements)
-	return err
+	if ignoreInterruption(err) != nil {
+		return err
+	}
+	return cmp.Or(tr.recordDeallocations(statements), err)
 }
 
 // checkScript applies the script's changes of tenant, checks its statements, and attaches a backend.

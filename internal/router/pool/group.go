@@ -60,6 +60,7 @@ func (m *Manager) newGroup(address *routes.Cell, user *auth.User) *Group {
 	ctx, cancel := context.WithCancel(m.ctx)
 	group := &Group{Address: address, cancel: cancel, routes: m.routes, quotas: m.quotas, loginParameters: map[string]Parameters{}}
 	group.Types.group, group.Catalog.group, group.Catalog.learned = group, group, &m.SettingNames
+	group.loginTriggers.readSlots = make(chan struct{}, maxLoginReadCount)
 	group.Catalog.code.Store(cellcode.Unknown)
 	for _, host := range address.Hosts {
 		target := endpoint{host: host, cell: address, user: user, tls: m.tls}

@@ -20,6 +20,8 @@ import (
 const (
 	// maxLoginSampleCount bounds loginTriggers.samples.
 	maxLoginSampleCount = 256
+	// maxLoginReadCount bounds the concurrent connections for the samples with startup settings.
+	maxLoginReadCount = 8
 
 	loginSessionSQL = "SET LOCAL search_path = pg_catalog; "
 )
@@ -27,6 +29,8 @@ const (
 // LoginState is what the application's login triggers leave in a new session. It is immutable.
 type LoginState struct {
 	settings map[string]string
+	// usedNames are the custom settings that the triggers can read or assign.
+	usedNames []string
 	// HasPinningState means that they also create state which cannot follow a client to another backend.
 	HasPinningState bool
 }
@@ -49,8 +53,8 @@ type loginTriggers struct {
 	// version advances when the triggers can have changed.
 	version atomic.Uint64
 	reads   singleflight.Group
-	// readMutex limits the reads to one connection.
-	readMutex sync.Mutex
+	// readSlots has an element for each running read with startup settings. Its capacity is maxLoginReadCount.
+	readSlots chan struct{}
 
 	mutex sync.Mutex
 	// samples are indexed by the key of the startup settings of their connection.
@@ -88,14 +92,18 @@ func (t *loginTriggers) storeSample(startup *Settings, sample loginSample) {
 }
 
 // GetLoginState returns what the triggers leave in a session that begins with startup. The server shows the assignment of the role or of a
-// custom setting only as a difference from its startup value, so each combination of those values needs a sample of its own.
+// custom setting only as a difference from its startup value, so each combination of the values that the triggers use needs a sample of its own.
 func (g *Group) GetLoginState(startup *Settings) (LoginState, error) {
 	if !g.loginTriggers.mayExist() {
 		return LoginState{}, nil
 	}
+	defaultState, err := g.sampleLoginState(DefaultSettings)
+	if err != nil {
+		return LoginState{}, err
+	}
 	values := maps.Clone(startup.Values)
 	maps.DeleteFunc(values, func(name, _ string) bool {
-		return name != "role" && (!strings.Contains(name, ".") || sqlscan.IsOwnSetting(name))
+		return name != "role" && (!slices.Contains(defaultState.usedNames, name) || sqlscan.IsOwnSetting(name))
 	})
 	if len(values) > 0 {
 		// If the server refuses a value, the client's hand-over reports that.
@@ -103,7 +111,7 @@ func (g *Group) GetLoginState(startup *Settings) (LoginState, error) {
 			return state, nil
 		}
 	}
-	return g.sampleLoginState(DefaultSettings)
+	return defaultState, nil
 }
 
 // sampleLoginState opens a connection with startup, at most once in loginValidity. If that fails, an earlier result applies.
@@ -136,14 +144,16 @@ func (g *Group) readLoginState(startup *Settings) (LoginState, error) {
 	if g.Catalog.Refresh(); !g.loginTriggers.mayExist() {
 		return LoginState{}, nil
 	}
-	g.loginTriggers.readMutex.Lock()
-	defer g.loginTriggers.readMutex.Unlock()
+	if startup != DefaultSettings {
+		g.loginTriggers.readSlots <- struct{}{}
+		defer func() { <-g.loginTriggers.readSlots }()
+	}
 	backend, err := primary.logInWith(startup)
 	if err != nil {
 		return LoginState{}, err
 	}
 	defer func() { _ = backend.Close() }() // It has no transaction.
-	state, err := backend.readTriggerState(slices.AppendSeq(slices.Clone(g.Catalog.getChecks().customNames), maps.Keys(startup.Values)))
+	state, err := backend.readTriggerState(&g.Catalog, startup)
 	if err != nil {
 		return LoginState{}, fmt.Errorf("read the session state of the login triggers: %w", err)
 	}
@@ -160,15 +170,25 @@ func (c *connector) logInWith(startup *Settings) (*Backend, error) {
 	return openBackend(c.ctx, target)
 }
 
-// readTriggerState examines a new backend. The server lists no custom setting, so it asks for customNames and for those in the triggers' text.
-func (b *Backend) readTriggerState(customNames []string) (state LoginState, err error) {
+// readTriggerState examines a new backend. The server lists no custom setting, so it asks for those of catalog, of startup and of the triggers' text.
+func (b *Backend) readTriggerState(catalog *StateCatalog, startup *Settings) (state LoginState, err error) {
 	sources, err := b.Query(loginSessionSQL + "SELECT pg_get_functiondef(evtfoid) FROM " + cellcode.LoginTriggersSQL)
 	if err != nil || len(sources) == 0 {
 		return state, err
 	}
+	checks := catalog.getChecks()
 	for _, source := range sources {
-		customNames = sqlscan.AppendSettingNames(customNames, source[0])
+		state.usedNames = sqlscan.AppendSettingNames(state.usedNames, source[0])
+		_, body, _ := strings.Cut(source[0], "\nAS ")
+		// The body is a dollar-quoted constant.
+		if slices.ContainsFunc(sqlscan.ListStrings(body, false), func(code string) bool {
+			functions, _ := sqlscan.ListCalls(code)
+			return slices.ContainsFunc(functions, catalog.HasFunction)
+		}) {
+			state.usedNames = append(state.usedNames, checks.code.CustomNames...)
+		}
 	}
+	customNames := slices.AppendSeq(slices.Concat(checks.customNames, state.usedNames), maps.Keys(startup.Values))
 	customNames = slices.DeleteFunc(customNames, func(name string) bool { return !sqlscan.IsPlainSettingName(name) })
 	settings, privileges, err := b.readSettings(b.Query, "", nil, customNames)
 	if err != nil {
@@ -177,6 +197,9 @@ func (b *Backend) readTriggerState(customNames []string) (state LoginState, err 
 	// A SECURITY DEFINER trigger can assign settings that would fail every hand-over. The loss of session_replication_role would change what writes do.
 	maps.DeleteFunc(settings, func(name, _ string) bool { return privileges[name] != "" && name != "session_replication_role" })
 	state.settings = settings
+	for name := range settings {
+		state.usedNames = sqlscan.AppendSettingNames(state.usedNames, name)
+	}
 	b.ExpectSessionLock()
 	state.HasPinningState, err = b.HasPinningState()
 	return state, err
