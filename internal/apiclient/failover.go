@@ -2,7 +2,6 @@ package apiclient
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -25,6 +24,8 @@ const (
 	retryDelay       = 25 * time.Millisecond
 	// A call fails when no controller has been ready for this long.
 	unavailableTimeout = 10 * time.Second
+	// rejectionTimeout replaces it once a controller has refused the credentials.
+	rejectionTimeout = 2 * time.Second
 	// After a call has failed over, FollowerHeader is ignored for this long, because the leader may be unreachable.
 	leaderSearchDelay = 30 * time.Second
 	// A probe on a new TLS connection takes three round trips.
@@ -93,6 +94,8 @@ type call struct {
 	latest int
 	// rejection is the latest response that has refused the credentials. While tokens are replaced, another endpoint can accept them.
 	rejection *http.Response
+	// hasRejected has the endpoints that do not get the request again.
+	hasRejected map[int]bool
 }
 
 // Do implements connect.HTTPClient.
@@ -113,7 +116,7 @@ func (c *failoverClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	current := &call{
 		client: c, request: request, body: body,
-		outcomes: make(chan outcome, len(c.endpoints)), cancels: map[int]context.CancelCauseFunc{},
+		outcomes: make(chan outcome, len(c.endpoints)), cancels: map[int]context.CancelCauseFunc{}, hasRejected: map[int]bool{},
 	}
 	defer current.cancelTransmissions()
 	current.transmitRequest(int(c.preferred.Load()))
@@ -125,7 +128,7 @@ func (c *call) waitForResponse(ctx context.Context) (*http.Response, error) {
 	defer probeTimer.Stop()
 	probes := make(chan bool, 1)
 	lastReady, lastError, refusalCount, retryIndex := time.Now(), errUnresponsive, 0, 0
-	for time.Since(lastReady) < unavailableTimeout {
+	for timeout := unavailableTimeout; time.Since(lastReady) < timeout; {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -147,15 +150,20 @@ func (c *call) waitForResponse(ctx context.Context) (*http.Response, error) {
 				return result.response, nil
 			}
 			cancel(nil)
-			lastError, c.rejection = result.err, cmp.Or(result.response, c.rejection)
-			refusalCount++
-			if result.isTransient {
+			lastError = result.err
+			switch {
+			case result.response != nil:
+				c.rejection, c.hasRejected[result.index], timeout, lastReady = result.response, true, rejectionTimeout, time.Now()
+			case result.isTransient:
 				refusalCount = 0
+			default:
+				refusalCount++
 			}
-			if len(c.cancels) == 0 && refusalCount >= len(c.client.endpoints) {
+			haveAllRefused := refusalCount+len(c.hasRejected) >= len(c.client.endpoints)
+			if len(c.cancels) == 0 && haveAllRefused {
 				return c.getFailure(fmt.Errorf("no controller is reachable: %w", lastError))
 			}
-			if result.isTransient || refusalCount >= len(c.client.endpoints) {
+			if result.isTransient || haveAllRefused {
 				time.Sleep(backoff.GetDelay(retryDelay, c.client.timing.maxRetryDelay, retryIndex))
 				retryIndex++
 			}
@@ -188,13 +196,17 @@ func (c *failoverClient) selectNextEndpoint(success outcome) {
 func (c *call) transmitToNext() {
 	c.client.failoverTime.Store(new(time.Now()))
 	for offset := range c.client.endpoints {
-		if index := (c.latest + 1 + offset) % len(c.client.endpoints); c.cancels[index] == nil {
+		if index := (c.latest + 1 + offset) % len(c.client.endpoints); c.cancels[index] == nil && !c.hasRejected[index] {
 			c.transmitRequest(index)
 			return
 		}
 	}
 	// Every transmission is open: probe them in turn.
-	c.latest = (c.latest + 1) % len(c.client.endpoints)
+	for range c.client.endpoints {
+		if c.latest = (c.latest + 1) % len(c.client.endpoints); c.cancels[c.latest] != nil {
+			return
+		}
+	}
 }
 
 func (c *call) transmitRequest(index int) {

@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -56,4 +57,15 @@ func TestLongCallSucceedsFromADistantClient(t *testing.T) {
 	t.Cleanup(server.Close)
 	_, err := newClient(t, server.URL).Routes.GetRoute(t.Context(), &cellshiftv1.GetRouteRequest{})
 	require.NoError(t, err)
+}
+
+func TestRefusedTokenIsReportedBesideAPausedController(t *testing.T) {
+	t.Parallel()
+	paused := &fakeController{}
+	paused.isPaused.Store(true)
+	client := newClient(t, startRefusingController(t, connect.CodeUnauthenticated), paused.start(t), startRefusingController(t, connect.CodeUnauthenticated))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := client.Routes.GetRoute(ctx, &cellshiftv1.GetRouteRequest{})
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
 }
