@@ -9,3 +9,6 @@
 **Cost.** One session per cell and controller, with two queries every 0.2 s, while that controller has no quorum.
 
 **Test.** `operations/slot-stays-without-quorum`.
+
+**A regression of the first fix,** found by an independent test. One isolated follower dropped the slot of a healthy move, whose larger budget it had not learned.
+It now acts only after 5 s in which `pg_stat_activity` has shown no other controller's check of the slot, so the first drop comes 7 s after the loss of the quorum. The test is `TestOtherControllersSlotCheckIsObserved`.
