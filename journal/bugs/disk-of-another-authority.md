@@ -15,3 +15,5 @@ A member that knows no peer first listens for the calls of others. If it has fou
 **Limit.** Two authorities that earlier releases have both founded have the same ID.
 
 **Tests.** `TestDiskOfAnEarlierAuthorityIsReplaced`, `TestAuthorityWithoutAnIDIsUpgraded`, `TestFounderThatHasHeardNoPeerJoinsThemLater`, `intermittent/disk-from-before-restore-splits-authority`, `recovery/founder-with-empty-disk-starts-second-authority`.
+
+**A regression of the first fix,** found by an independent test. A downgraded controller reports no ID, so it did not confirm a peer's disk. A running peer is now also recognized by etcd's cluster ID, if `--peers` still lists the founders. The test is `TestDowngradedControllerConfirmsADisk`.

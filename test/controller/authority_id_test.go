@@ -107,3 +107,17 @@ func TestFounderThatHasHeardNoPeerJoinsThemLater(t *testing.T) {
 	c.Restart("controller-1")
 	requireValueAt(t, c, "controller-1", 11)
 }
+
+func TestDowngradedControllerConfirmsADisk(t *testing.T) {
+	t.Parallel()
+	var release local.Options
+	testcluster.WithRelease(t, testcluster.Format5Release)(&release)
+	c := testcluster.Start(t, withOnlyControllers)
+	storeValue(c, 11)
+	c.Executable = release.Executable
+	c.Restart("controller-1")
+	c.Executable = testcluster.GetBinary(t)
+	c.Kill("controller-3")
+	c.Restart("controller-2")
+	requireValueAt(t, c, "controller-2", 11)
+}

@@ -132,18 +132,21 @@ func (m *Member) queryPeer(ctx context.Context, peerURL string) (*peerReport, er
 		return nil, errors.New("the peer has not loaded its membership yet")
 	}
 	if len(peer.ClientURLs) == 0 {
-		report.HasData = true // It has started for the first time, and has had no quorum yet.
-		if report.AuthorityID = m.disk.getState().AuthorityID; header.Get(clusterIDHeader) != m.getFoundingClusterID(report.AuthorityID) {
-			report.AuthorityID = noAuthorityID
+		report.HasData, report.AuthorityID = true, noAuthorityID // It has started for the first time, and has had no quorum yet.
+	} else {
+		report.apiURL = peer.ClientURLs[0]
+		if _, _, body, err = m.fetchFromPeer(ctx, report.apiURL+StatePath); err != nil {
+			return nil, err
 		}
-		return report, nil
+		if err := json.Unmarshal(body, &report.peerState); err != nil {
+			return nil, err
+		}
 	}
-	report.apiURL = peer.ClientURLs[0]
-	_, _, body, err = m.fetchFromPeer(ctx, report.apiURL+StatePath)
-	if err != nil {
-		return nil, err
+	// etcd's own ID also identifies a peer that has been downgraded to an earlier release.
+	if id := m.disk.getState().AuthorityID; header.Get(clusterIDHeader) == m.getFoundingClusterID(id) {
+		report.AuthorityID = id
 	}
-	return report, json.Unmarshal(body, &report.peerState)
+	return report, nil
 }
 
 func (m *Member) fetchFromPeer(ctx context.Context, address string) (status int, header http.Header, body []byte, err error) {
