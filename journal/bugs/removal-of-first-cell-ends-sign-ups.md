@@ -10,3 +10,6 @@ The monitor must not do that whenever no cell has the mark: during a recovery wi
 **Cost.** One session per cell in that removal.
 
 **Test.** `sign-ups/removal-of-first-cell-ends-sign-ups`.
+
+**A regression of the first fix,** found by an independent test. It also handed over after the forced removal of an unreachable cell, which kept its own mark. After `cell add`, both cells accepted one key.
+Such a removal now hands nothing over, so the operator sets `sign_up_cells`. `cell add` also clears the mark of a cell if another one has it. The test is `sign-ups/first-cell-added-again-accepts-same-key`.

@@ -58,10 +58,10 @@ func SaveSignUpPolicy(ctx context.Context, conn *pgx.Conn, policy SignUpPolicy) 
 	return nil
 }
 
-// MarkFirstCell makes the cell the one that is selected by default.
-func MarkFirstCell(ctx context.Context, conn *pgx.Conn) error {
-	if _, err := conn.Exec(ctx, `UPDATE cellshift.sign_up_policy SET is_first_cell = true`); err != nil {
-		return fmt.Errorf("make the cell the default sign-up cell: %w", err)
+// SetFirstCell stores whether the cell is the one that is selected by default.
+func SetFirstCell(ctx context.Context, conn *pgx.Conn, isFirstCell bool) error {
+	if _, err := conn.Exec(ctx, `UPDATE cellshift.sign_up_policy SET is_first_cell = $1`, isFirstCell); err != nil {
+		return fmt.Errorf("save whether the cell is the default sign-up cell: %w", err)
 	}
 	return nil
 }

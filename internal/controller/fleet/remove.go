@@ -70,7 +70,7 @@ func (a *Admin) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellR
 			if entry, err := a.store.Cells.Read(ctx, name); err != nil || a.store.Cells.NewGuard(name, entry.Revision) != guard {
 				return err
 			}
-			if err := a.registrar.handOverSignUps(ctx, &s, force); err != nil {
+			if err := a.registrar.handOverSignUps(ctx, s, force); err != nil {
 				return err
 			}
 			return a.uninstallCell(ctx, s, access)
@@ -81,9 +81,6 @@ func (a *Admin) RemoveCell(ctx context.Context, request *cellshiftv1.RemoveCellR
 			return 0, err
 		}
 		slog.Warn("removing a cell without uninstalling its fence", "cell", name, "error", err)
-		if err := a.registrar.handOverSignUps(ctx, nil, force); err != nil {
-			return 0, err
-		}
 	}
 	if err := a.store.RemovedCells.Put(ctx, name, &authorityv1.Document{}); err != nil {
 		return 0, err

@@ -28,6 +28,9 @@ func (r *Registrar) getFirstCellName() (firstName string) {
 
 // setUpSignUps stores the policy of a new cell. If that closes it, the sign-up cells refuse its tenants' keys, and those of its shares, before `cell add` returns.
 func (r *Registrar) setUpSignUps(ctx context.Context, s session, schema *tenancy.Schema) error {
+	if err := r.demoteFormerFirstCell(ctx, s, schema); err != nil {
+		return err
+	}
 	policy, err := r.saveSignUpPolicy(ctx, s, schema)
 	if err != nil || r.store.Cells.Get(s.name).GetState() != authorityv1.CellState_CELL_STATE_ADDING {
 		return err
