@@ -56,6 +56,8 @@ type allocationTable struct {
 	// RemovedCells has each cell that `cell remove` has released. If it is added again, its IDs can be those of its shares.
 	RemovedCells []domain.CellName `json:"removed_cells,omitempty"`
 
+	// registeredCells, unless it is nil, has the authority's cells. CellIndexes also has those that were unreachable at their removal.
+	registeredCells map[domain.CellName]domain.DSN
 	// entriesByColumn is the index of the entries' Columns, which recordColumns builds.
 	entriesByColumn map[columnKey][]*allocationEntry
 }

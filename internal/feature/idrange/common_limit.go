@@ -41,6 +41,9 @@ func (l *allocationTable) recordAbsentSequences(current *survey) {
 // hasAllCells reports whether names includes every registered cell.
 func (l *allocationTable) hasAllCells(names iter.Seq[domain.CellName]) bool {
 	missing := maps.Clone(l.CellIndexes)
+	if l.registeredCells != nil {
+		maps.DeleteFunc(missing, func(name domain.CellName, _ int) bool { return l.registeredCells[name] == "" })
+	}
 	for name := range names {
 		delete(missing, name)
 	}

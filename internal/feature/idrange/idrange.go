@@ -202,6 +202,7 @@ func (a allocator) reconcileCells(ctx context.Context, names []domain.CellName) 
 }
 
 func (a allocator) allocateIDRanges(current *allocationTable, surveys []*survey) (allocations []allocation, invalidatedIDRanges bool) {
+	current.registeredCells = a.cells
 	allocations, invalidatedIDRanges = current.allocateIDRanges(surveys)
 	if surveys[0].cellName == a.source {
 		// The target is the source of the reverse replication.

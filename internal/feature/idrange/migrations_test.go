@@ -140,3 +140,13 @@ func TestRemapBaseStaysBelowIDsOfShares(t *testing.T) {
 	require.Greater(t, f.queryInteger("a", baseSQL), int64(900000000))
 	requireBase(f.queryInteger("a", baseSQL))
 }
+
+func TestForciblyRemovedCellDoesNotKeepSharesNarrow(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, narrowDDL, "a", "b")
+	f.assignIDRanges("a", "b")
+	delete(f.registered, "b")
+	f.execSQL("a", `ALTER TABLE items ALTER id TYPE bigint; ALTER SEQUENCE items_id_seq AS bigint`)
+	f.consumeShare("a", "items_id_seq")
+	require.Greater(t, f.consumeShare("a", "items_id_seq"), int64(math.MaxInt32))
+}
