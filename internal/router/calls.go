@@ -66,6 +66,7 @@ func (tr *translator) checkCalls(info *sqlscan.Statement, sql string, arguments 
 		return tr.failStatement(addHint(newError(pgerrcode.FeatureNotSupported, "the statement calls a function that assigns %s, which the router cannot follow", sqlscan.TenantSetting),
 			"Name the tenant with SET, or with set_config in the statement itself."))
 	}
+	tr.guard.recordOwnRoleAssignment(info, sql, arguments)
 	if err := tr.guard.checkRoleReset(info, sql, effects); err != nil {
 		return err
 	}

@@ -107,6 +107,8 @@ type requestAttempt struct {
 	hasCompletedStatement bool
 	// isGuarded means that the current transaction has been guarded in this round.
 	isGuarded bool
+	// hasLeftRestrictedRole means that a statement of the client can have assigned the role none, which no later check could tell from a hidden reset.
+	hasLeftRestrictedRole bool
 	// fenceWaitStart is zero unless the attempt was sent then, and can have waited in the cell: for a freeze, or for a global row.
 	fenceWaitStart time.Time
 	// attachTime is zero unless the backend was idle after the request arrived, so that its transaction has begun since.

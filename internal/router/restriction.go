@@ -94,7 +94,7 @@ func newRoleResetError() *pgconn.PgError {
 // findHiddenRoleReset reports whether a restricted statement can reset the role without showing that in its text.
 // isNamed means that the text of the cell's code shows the reset.
 func (g readGuard) findHiddenRoleReset(info *sqlscan.Statement, sql string) (isPossible, isNamed bool) {
-	if !info.Kind.AccessesData() || !g.needsRestriction() || info.IsChannelCommand(sql) || assignsRole(info, sql) {
+	if !info.Kind.AccessesData() || !g.needsRestriction() || info.IsChannelCommand(sql) || assignsRole(info, sql) || g.requestAttempt.hasLeftRestrictedRole {
 		return false, false
 	}
 	effects := findCallEffects(g.group, info, g.settings.maskText(sql), g.settings.parameters.HasBackslashEscapes)
@@ -105,6 +105,17 @@ func (g readGuard) findHiddenRoleReset(info *sqlscan.Statement, sql string) (isP
 // assignsRole reports whether sql, which accesses data, can itself change the role.
 func assignsRole(info *sqlscan.Statement, sql string) bool {
 	return info.Flags.Has(sqlscan.FlagLocal|sqlscan.FlagChangesSettings) && !info.Flags.Has(sqlscan.FlagRunsDynamicSQL) && roleSettingPattern.MatchString(sql)
+}
+
+// recordOwnRoleAssignment notes a statement with which the client itself can assign the role none. arguments are those of Bind, or nil.
+func (g readGuard) recordOwnRoleAssignment(info *sqlscan.Statement, sql string, arguments []byte) {
+	if !info.Kind.AccessesData() || !g.needsRestriction() || !assignsRole(info, sql) && !slices.ContainsFunc(listParameterSettings(info, arguments), isRoleSetting) {
+		return
+	}
+	if slices.Contains(sqlscan.ListStrings(sql, g.settings.parameters.HasBackslashEscapes), "none") ||
+		slices.ContainsFunc(listParameters(arguments), func(value []byte) bool { return string(value) == "none" }) {
+		g.requestAttempt.hasLeftRestrictedRole = true
+	}
 }
 
 // sendDeferredRestrictionCheck precedes the commit of a transaction with mayResetRole. It runs the deferred triggers, which no check could follow otherwise.
