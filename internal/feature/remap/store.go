@@ -60,7 +60,27 @@ func Plan(ctx context.Context, move Move, job Job) (*Mapping, error) {
 	if err != nil || len(shifts) == 0 {
 		return nil, err
 	}
-	return newColumnGraph(move.SourceSchema).buildMapping(shifts)
+	return buildCurrentMapping(ctx, move, shifts)
+}
+
+// buildCurrentMapping omits the tables that a migration has dropped. Any other missing table may have been renamed, and is an error.
+func buildCurrentMapping(ctx context.Context, move Move, shifts map[columnID]shift) (*Mapping, error) {
+	current := maps.Clone(shifts)
+	for id := range shifts {
+		if move.SourceSchema.GetTable(id.table) != nil {
+			continue
+		}
+		for _, conn := range []*pgx.Conn{move.Source, move.Target} {
+			var isDropped bool
+			if err := conn.QueryRow(ctx, `SELECT $1 = ANY (cellshift.list_dropped_remapped_tables())`, id.table.Quote()).Scan(&isDropped); err != nil {
+				return nil, fmt.Errorf("check whether table %s was dropped: %w", id.table, err)
+			}
+			if isDropped {
+				delete(current, id)
+			}
+		}
+	}
+	return newColumnGraph(move.SourceSchema).buildMapping(current)
 }
 
 func resolveShifts(ctx context.Context, move Move, job Job) (map[columnID]shift, error) {
@@ -100,7 +120,7 @@ func Reserve(ctx context.Context, move Move, job Job, lease fence.Lease) (mappin
 		if err != nil {
 			return err
 		}
-		mapping, err = newColumnGraph(move.SourceSchema).buildMapping(shifts)
+		mapping, err = buildCurrentMapping(ctx, move, shifts)
 		if err != nil {
 			return err
 		}
@@ -139,8 +159,7 @@ func listReservations(ctx context.Context, q pg.Querier) (map[columnID][]reserva
 }
 
 func visitMappingRows(ctx context.Context, q pg.Querier, condition string, arguments []any, visit func(columnID, reservation)) error {
-	rows, _ := q.Query(ctx, `SELECT DISTINCT table_schema, table_name, column_name, first_id, last_id,
-			CASE WHEN cellshift.is_dropped_table(table_schema, table_name) THEN 0 ELSE id_offset END AS id_offset, source_cell
+	rows, _ := q.Query(ctx, `SELECT DISTINCT table_schema, table_name, column_name, first_id, last_id, id_offset, source_cell
 		FROM cellshift.key_mapping WHERE `+condition+` ORDER BY id_offset DESC`, arguments...)
 	var table tenancy.TableName
 	var columnName string

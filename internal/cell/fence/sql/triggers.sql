@@ -125,12 +125,15 @@ BEGIN
         AND (table_schema, table_name, column_name) <> (nspname::text, relname::text, attname::text);
 END $$;
 
--- True if a fenced table of that name has been dropped, no other has taken the name, and remove_obsolete_tables has not run since.
-CREATE OR REPLACE FUNCTION cellshift.is_dropped_table(schema_name text, table_name text) RETURNS boolean
+-- The quoted names in key_mapping whose tables have been dropped, and that no other table has taken.
+CREATE OR REPLACE FUNCTION cellshift.list_dropped_remapped_tables() RETURNS text[]
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN EXISTS (SELECT FROM cellshift.fenced_table WHERE quoted_name = cellshift.quote_name(schema_name) || '.' || cellshift.quote_name(table_name)
-        AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) AND cellshift.find_table(quoted_name) IS NULL);
+    RETURN ARRAY(SELECT quoted_name FROM (
+        SELECT quoted_name FROM cellshift.dropped_remapped_table
+        UNION SELECT quoted_name FROM cellshift.fenced_table WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation)
+            AND quoted_name IN (SELECT cellshift.quote_name(table_schema) || '.' || cellshift.quote_name(table_name) FROM cellshift.key_mapping) OFFSET 0) AS dropped
+        WHERE cellshift.find_table(quoted_name) IS NULL);
 END $$;
 
 CREATE OR REPLACE FUNCTION cellshift.register_table(root oid, new_definition jsonb, digest text) RETURNS void
@@ -248,9 +251,8 @@ LANGUAGE plpgsql AS $$
 DECLARE
     unused regprocedure;
 BEGIN
-    -- A job without rows would choose its mapping again, so they stay.
-    UPDATE cellshift.key_mapping SET id_offset = 0 WHERE id_offset <> 0 AND (table_schema, table_name) IN (
-        SELECT * FROM (SELECT DISTINCT table_schema, table_name FROM cellshift.key_mapping OFFSET 0) AS mapped WHERE cellshift.is_dropped_table(table_schema, table_name));
+    DELETE FROM cellshift.dropped_remapped_table WHERE cellshift.find_table(quoted_name) IS NOT NULL;
+    INSERT INTO cellshift.dropped_remapped_table SELECT unnest(cellshift.list_dropped_remapped_tables()) ON CONFLICT DO NOTHING;
     DELETE FROM cellshift.fenced_table AS fenced WHERE relation = ANY (unfenced_tables) OR coalesce(
         (SELECT relispartition OR relkind NOT IN ('r', 'p') FROM pg_class WHERE oid = relation),
         NOT EXISTS (SELECT FROM cellshift.fenced_table AS child JOIN pg_class ON oid = child.relation WHERE fenced.relation = ANY (child.ancestors)));
