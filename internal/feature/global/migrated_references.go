@@ -8,6 +8,9 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/cellshift/cellshift/internal/pg"
+	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
 
 // A cell's own run of a migration adapts its tenants' references. The home's run cannot, so it must not remove a value that they still name.
@@ -69,6 +72,7 @@ func (batch *batch) listForeignKeys(ctx context.Context, table *table) (foreignK
 const plainDeletion = "DP"
 
 // addMissingTombstones makes the replica run the actions of a foreign key that the home lacked at a deletion, because it is migrated last.
+// Until the migration ends, the home can insert such a key again, so a row that is referenced stops the replica instead.
 func (batch *batch) addMissingTombstones(ctx context.Context, table *table) error {
 	var keys []rowKey
 	for key, operations := range table.operations {
@@ -76,7 +80,7 @@ func (batch *batch) addMissingTombstones(ctx context.Context, table *table) erro
 			keys = append(keys, key)
 		}
 	}
-	if len(keys) == 0 || batch.continuity != continuous || table.isJoining() {
+	if len(keys) == 0 || batch.continuity != continuous || table.isJoining() || table.replica.IsMigrationOpen {
 		return nil
 	}
 	foreignKeys, err := batch.listForeignKeys(ctx, table)
@@ -89,7 +93,7 @@ func (batch *batch) addMissingTombstones(ctx context.Context, table *table) erro
 }
 
 // checkReplacedTable fails if the open migration has given the home's name of table to another table of the replica.
-// The home's run moves the tombstones to that table, whose foreign keys must see them.
+// After the home's run, that table inherits the tombstones, which its foreign keys must see.
 func (batch *batch) checkReplacedTable(ctx context.Context, table *table) error {
 	if !table.replica.IsMigrationOpen || table.replica.Name == table.home.Name {
 		return nil
@@ -196,3 +200,46 @@ func (batch *batch) listReplacedKeys(ctx context.Context, view *table, keys []ro
 
 // DescribesConflict reports whether text has the message of an ErrConflict, as Status.Error can.
 func DescribesConflict(text string) bool { return strings.Contains(text, ErrConflict.Error()+": ") }
+
+// inheritTombstones gives each table that has replaced another on the home the tombstones of that one, for the keys that the home lacks.
+func (batch *batch) inheritTombstones(ctx context.Context) error {
+	listInherited := func(home *cellTable) (inherited []entry) {
+		if len(home.ReplacedOIDs) == 0 {
+			return nil
+		}
+		return slices.DeleteFunc(slices.Clone(batch.entries), func(current entry) bool {
+			return !current.IsTombstone || !slices.Contains(home.ReplacedOIDs, current.OID)
+		})
+	}
+	for _, home := range batch.unpairedTables {
+		if len(listInherited(home)) > 0 {
+			return batch.newUnpairedError(home)
+		}
+	}
+	for _, current := range batch.tables {
+		inherited := listInherited(current.home)
+		if len(inherited) == 0 || current.isJoining() {
+			continue
+		}
+		var absent []rowKey
+		// The keys do not apply if the new table's key has another type.
+		if _, err := runInSavepoint(ctx, batch.home, pg.IsDataError, func() (err error) {
+			absent, err = current.listAbsentKeys(ctx, batch.home, current.home, sliceutil.Map(inherited, func(tombstone entry) rowKey { return tombstone.Key }))
+			return err
+		}); err != nil {
+			return err
+		}
+		slices.Sort(absent)
+		for _, tombstone := range inherited {
+			if _, isAbsent := slices.BinarySearch(absent, tombstone.Key); isAbsent {
+				current.changed[tombstone.Key] = true
+				current.addEntry(tombstone)
+			}
+		}
+	}
+	return nil
+}
+
+func (batch *batch) newUnpairedError(home *cellTable) error {
+	return fmt.Errorf("global table %s has been replaced or dropped on cell %s, and waits for its triggers", home.Name, batch.Replica.Name)
+}

@@ -76,6 +76,18 @@ type writeCheck struct {
 	followsTenantAccess bool
 }
 
+// varyingColumnsSQL selects, by table, the written columns that count as volatile: their type
+// has changed since, or they reference a table into which the migration has inserted rows.
+const varyingColumnsSQL = `
+	WITH written AS MATERIALIZED (SELECT DISTINCT relation::oid, column_numbers, column_types, old_row IS NULL AS is_insertion FROM cellshift.global_migrated_write WHERE NOT is_discarded)
+	SELECT json_object_agg(relation, numbers) FROM (
+		SELECT relation, array_agg(number) AS numbers FROM (
+			SELECT relation, number FROM written, unnest(column_numbers, column_types) AS field(number, type_oid), pg_attribute
+			WHERE (attrelid, attnum) = (relation, number) AND atttypid <> type_oid
+			UNION SELECT conrelid, unnest(conkey) FROM pg_constraint
+			WHERE conrelid IN (SELECT relation FROM written) AND confrelid IN (SELECT relation FROM written WHERE is_insertion)) columns
+		GROUP BY 1) tables`
+
 // checkMigratedWrites must follow a batch whose snapshot of the home was taken after the end of the migration.
 func (batch *batch) checkMigratedWrites(ctx context.Context) error {
 	return pgx.BeginTxFunc(ctx, batch.replica, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) error {
@@ -84,9 +96,13 @@ func (batch *batch) checkMigratedWrites(ctx context.Context) error {
 			SELECT array_agg(relation::oid) FROM cellshift.global_table AS t WHERE NOT EXISTS (TABLE cellshift.open_migration)
 				AND EXISTS (SELECT FROM cellshift.global_migrated_write WHERE relation = t.relation AND NOT is_discarded)
 				AND NOT EXISTS (SELECT FROM cellshift.global_modification WHERE relation = t.relation)`).Scan(&relations)
+		var varying map[uint32][]columnNumber
+		if err == nil && len(relations) > 0 {
+			err = tx.QueryRow(ctx, varyingColumnsSQL).Scan(&varying)
+		}
 		for _, current := range batch.tables {
 			if err == nil && slices.Contains(relations, current.replica.OID) {
-				err = markDiscardedWrites(ctx, tx, current)
+				err = markDiscardedWrites(ctx, tx, current, varying[current.replica.OID])
 			}
 		}
 		if err != nil {
@@ -97,10 +113,14 @@ func (batch *batch) checkMigratedWrites(ctx context.Context) error {
 }
 
 // markDiscardedWrites deletes the records of table whose values its rows have, and sets is_discarded in the others.
-func markDiscardedWrites(ctx context.Context, tx pgx.Tx, table *table) error {
+func markDiscardedWrites(ctx context.Context, tx pgx.Tx, table *table, varyingNumbers []columnNumber) error {
 	layout, err := readRecordLayout(ctx, tx, table)
 	if err != nil {
 		return err
+	}
+	for number, current := range layout.columns {
+		current.IsVolatile = current.IsVolatile || slices.Contains(varyingNumbers, number)
+		layout.columns[number] = current
 	}
 	check := &writeCheck{recordLayout: layout, seed: maphash.MakeSeed(), rows: map[valueHash]*writtenRow{}}
 	var record pgtype.TID
@@ -190,16 +210,15 @@ func (check *writeCheck) addWrite(record pgtype.TID, oldFields, newFields map[co
 	}
 }
 
-// listStableNumbers returns the columns that are not volatile, and that every inserted row has. Without followsTenantAccess, the unique ones suffice.
+// listStableNumbers returns the columns that are not volatile, and that every inserted row has. Without followsTenantAccess, they are those of the key.
 func (check *writeCheck) listStableNumbers() []columnNumber {
-	numbers := slices.DeleteFunc(slices.Clone(check.numbers), func(number columnNumber) bool { return check.columns[number].IsVolatile })
+	numbers := slices.DeleteFunc(slices.Clone(check.numbers), func(number columnNumber) bool {
+		return check.columns[number].IsVolatile || !check.followsTenantAccess && !slices.Contains(check.keyNumbers, number)
+	})
 	for _, row := range check.rows {
 		numbers = slices.DeleteFunc(numbers, func(number columnNumber) bool {
 			return row.isInserted && !slices.ContainsFunc(row.values, func(written writtenValue) bool { return written.number == number })
 		})
-	}
-	if unique := slices.DeleteFunc(slices.Clone(numbers), func(number columnNumber) bool { return !check.columns[number].IsUnique }); len(unique) > 0 && !check.followsTenantAccess {
-		return unique
 	}
 	return numbers
 }

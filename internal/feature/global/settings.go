@@ -1,10 +1,13 @@
 package global
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/cellshift/cellshift/internal/util/sliceutil"
 )
@@ -38,27 +41,59 @@ func (current *deletion) lacksAny(names map[string]bool) bool {
 	return false
 }
 
-// prepareSettings sets the fields settings and lacksSetting of deletions.
-func (batch *batch) prepareSettings(deletions []*deletion) error {
+// defaultSetting is a value that a server, a database or a role gives a custom setting.
+type defaultSetting struct{ Name, Value string }
+
+// listDefaultSettingsSQL puts a role's values last.
+const listDefaultSettingsSQL = `
+	SELECT name, current_setting(name, true) FROM unnest($1::text[]) AS name WHERE current_setting(name, true) <> ''
+	UNION ALL SELECT lower(split_part(entry, '=', 1)), substr(entry, strpos(entry, '=') + 1) FROM pg_db_role_setting, unnest(setconfig) AS entry
+	WHERE setrole <> 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND lower(split_part(entry, '=', 1)) = ANY ($1)`
+
+// mapDefaultSettings returns the replica's default for each of the home's that deletions can have used. Cells can differ in those on purpose.
+func (batch *batch) mapDefaultSettings(ctx context.Context, deletions []*deletion) (map[defaultSetting]string, error) {
+	var names []string
+	for _, current := range deletions {
+		names = sliceutil.AppendDistinct(names, slices.Collect(maps.Keys(current.Settings))...)
+	}
+	if len(names) == 0 {
+		return map[defaultSetting]string{}, nil
+	}
+	listDefaults := func(conn *pgx.Conn) ([]defaultSetting, error) {
+		rows, _ := conn.Query(ctx, listDefaultSettingsSQL, names) // CollectRows reports the error.
+		return pgx.CollectRows(rows, pgx.RowToStructByPos[defaultSetting])
+	}
+	homeDefaults, homeError := listDefaults(batch.home)
+	replicaDefaults, replicaError := listDefaults(batch.replica)
+	replacements := map[defaultSetting]string{}
+	for _, home := range homeDefaults {
+		for _, replica := range replicaDefaults {
+			if replica.Name == home.Name && !slices.Contains(replicaDefaults, home) {
+				replacements[home] = replica.Value
+			}
+		}
+	}
+	return replacements, errors.Join(homeError, replicaError)
+}
+
+// prepareSettings sets the field settings of deletions.
+func (batch *batch) prepareSettings(ctx context.Context, deletions []*deletion) error {
 	if slices.ContainsFunc(deletions, func(current *deletion) bool { return current.lacksAny(batch.definedSettings) }) {
 		return errDefinedSetting
 	}
-	statements := sliceutil.GroupBy(deletions, (*deletion).getStatementID)
-	for _, statement := range statements {
+	replacements, err := batch.mapDefaultSettings(ctx, deletions)
+	if err != nil {
+		return err
+	}
+	for _, statement := range sliceutil.GroupBy(deletions, (*deletion).getStatementID) {
 		settings := map[string]string{}
 		for _, current := range statement {
 			current.settings = settings
 			for name, value := range current.Settings {
 				if value != nil {
-					settings[name], batch.definedSettings[name] = *value, true
+					settings[name], batch.definedSettings[name] = cmp.Or(replacements[defaultSetting{name, *value}], *value), true
 				}
 			}
-		}
-	}
-	for _, statement := range statements {
-		lacksSetting := slices.ContainsFunc(statement, func(current *deletion) bool { return current.lacksAny(batch.definedSettings) })
-		for _, current := range statement {
-			current.lacksSetting = lacksSetting
 		}
 	}
 	return nil

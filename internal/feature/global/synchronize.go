@@ -201,7 +201,7 @@ func (batch *batch) readLog(ctx context.Context) (err error) {
 		switch table := tablesByOID[current.OID]; {
 		case table == nil:
 			if index := slices.IndexFunc(batch.unpairedTables, func(home *cellTable) bool { return home.OID == current.OID }); index >= 0 && current.IsTombstone {
-				return fmt.Errorf("global table %s has been replaced or dropped on cell %s, and waits for its triggers", batch.unpairedTables[index].Name, batch.Replica.Name)
+				return batch.newUnpairedError(batch.unpairedTables[index])
 			}
 		case table.isJoining():
 		case current.Key == "":
@@ -211,7 +211,7 @@ func (batch *batch) readLog(ctx context.Context) (err error) {
 			table.addEntry(current)
 		}
 	}
-	return nil
+	return batch.inheritTombstones(ctx)
 }
 
 func (table *table) addEntry(added entry) {

@@ -45,6 +45,8 @@ type cellTable struct {
 	IsMigrationOpen bool
 	// HasUnloggedDeletions is that column of cellshift.global_table.
 	HasUnloggedDeletions bool
+	// ReplacedOIDs has the home's earlier tables with this name.
+	ReplacedOIDs []uint32
 }
 
 // column is not generated.
@@ -74,7 +76,7 @@ const listTablesSQL = `
 			FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
 		coalesce(cellshift.get_global_signature(relation), ''), signature, prefers_home,
 		EXISTS (SELECT FROM cellshift.global_modification m WHERE m.relation = t.relation), id::text, coalesce(home_id::text, ''), is_created, relowner,
-		EXISTS (TABLE cellshift.open_migration), has_unlogged_deletions
+		EXISTS (TABLE cellshift.open_migration), has_unlogged_deletions, replaced_relations::oid[]
 	FROM cellshift.global_table t JOIN pg_class c ON c.oid = relation ORDER BY 2`
 
 func listCellTables(ctx context.Context, querier pg.Querier) ([]*cellTable, error) {

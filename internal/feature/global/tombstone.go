@@ -20,9 +20,8 @@ type rowVisitor func(view *table, rows []rowText) error
 type deletion struct {
 	table *table
 	entry
-	// settings has the values that the statement's session had. lacksSetting is true if it lacked one that another deletion of the batch has.
-	settings     map[string]string
-	lacksSetting bool
+	// settings has the values that the statement's session had.
+	settings map[string]string
 }
 
 // hasDeletionTriggersSQL is true if the deletion of a global row, or its referential actions, can fire a trigger of the application. The bits of tgtype are delete 8 and update 16.
@@ -93,12 +92,12 @@ func (batch *batch) runReferentialActions(ctx context.Context, tables []*table, 
 		}
 	}
 	deletions := slices.Concat(firstDeletions, laterDeletions)
-	if err := batch.prepareSettings(deletions); err != nil {
+	if err := batch.prepareSettings(ctx, deletions); err != nil {
 		return err
 	}
 	if repeatsStatements {
 		// A row's last version can reference the successor of a row that is still present.
-		isRefused, err := batch.runInSavepoint(ctx, func(err error) bool {
+		isRefused, err := runInSavepoint(ctx, batch.replica, func(err error) bool {
 			return pg.HasCode(err, pgerrcode.ForeignKeyViolation, pgerrcode.RestrictViolation)
 		}, func() error {
 			return batch.repeatStatements(ctx, deletions)
@@ -111,14 +110,8 @@ func (batch *batch) runReferentialActions(ctx context.Context, tables []*table, 
 }
 
 // repeatStatements runs deletions in the home's order. After each statement it inserts the next row with each key, which a later one's trigger can reference.
-// Those that lack another's setting come first, while it still reads as NULL. That keeps the order of each session's statements.
 func (batch *batch) repeatStatements(ctx context.Context, deletions []*deletion) error {
 	slices.SortFunc(deletions, func(left, right *deletion) int {
-		if left.lacksSetting && !right.lacksSetting {
-			return -1
-		} else if right.lacksSetting && !left.lacksSetting {
-			return 1
-		}
 		return cmp.Or(cmp.Compare(left.DeletionNumber, right.DeletionNumber), cmp.Compare(left.Key, right.Key))
 	})
 	type tableKey struct {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cellshift/cellshift/internal/pg"
@@ -120,7 +121,7 @@ type refusalSearch struct {
 
 // writeRows bisects rows until maxRefusalCount is reached. From then on, one refused row counts for its whole page.
 func (search *refusalSearch) writeRows(ctx context.Context, rows []rowText) error {
-	isRefused, err := search.batch.runInSavepoint(ctx, search.isRefusal, func() error { return search.write(rows) })
+	isRefused, err := runInSavepoint(ctx, search.batch.replica, search.isRefusal, func() error { return search.write(rows) })
 	if !isRefused {
 		return err
 	}
@@ -135,8 +136,8 @@ func (search *refusalSearch) writeRows(ctx context.Context, rows []rowText) erro
 }
 
 // runInSavepoint rolls work back, and returns true, if it fails with an error that isRefusal accepts.
-func (batch *batch) runInSavepoint(ctx context.Context, isRefusal func(error) bool, work func() error) (isRefused bool, err error) {
-	if _, err := batch.replica.Exec(ctx, "SAVEPOINT attempt"); err != nil {
+func runInSavepoint(ctx context.Context, conn *pgx.Conn, isRefusal func(error) bool, work func() error) (isRefused bool, err error) {
+	if _, err := conn.Exec(ctx, "SAVEPOINT attempt"); err != nil {
 		return false, err
 	}
 	endSQL := "RELEASE attempt"
@@ -145,6 +146,6 @@ func (batch *batch) runInSavepoint(ctx context.Context, isRefusal func(error) bo
 	} else if err != nil {
 		return false, err
 	}
-	_, err = batch.replica.Exec(ctx, endSQL)
+	_, err = conn.Exec(ctx, endSQL)
 	return isRefused && err == nil, err
 }

@@ -27,7 +27,7 @@ CREATE TABLE IF NOT EXISTS cellshift.global_migrated_write (
     column_numbers smallint[] NOT NULL,
     old_row text,
     new_row text,
-    -- The session has used a tenants' table before. A read in an earlier transaction can be missed.
+    -- The session has read a tenants' table in a transaction that has written a global one.
     follows_tenant_access boolean NOT NULL,
     is_discarded boolean NOT NULL DEFAULT false
 );
@@ -38,3 +38,8 @@ ALTER TABLE cellshift.global_migrated_write REPLICA IDENTITY FULL;
 -- Home: the log lacks the keys of some deleted rows, so a joining replica's row that the home lacks can be one of them.
 ALTER TABLE cellshift.global_table ADD IF NOT EXISTS has_unlogged_deletions boolean NOT NULL DEFAULT true;
 ALTER TABLE cellshift.global_table ALTER has_unlogged_deletions SET DEFAULT false;
+
+-- Home: the tables whose name this one has taken, and whose tombstones therefore apply to it too.
+ALTER TABLE cellshift.global_table ADD IF NOT EXISTS replaced_relations regclass[] NOT NULL DEFAULT '{}';
+-- The types of column_numbers at the write.
+ALTER TABLE cellshift.global_migrated_write ADD IF NOT EXISTS column_types oid[];

@@ -30,6 +30,7 @@ BEGIN
 END $$;
 
 -- Home: if root has taken the name of a global table, gives it that table's triggers, tombstones and reserved keys.
+-- That table keeps its own, because the migration can be reverted, or root can be unrelated.
 CREATE OR REPLACE FUNCTION cellshift.register_replacement_table(root regclass) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -39,12 +40,12 @@ BEGIN
     WHERE definition ->> 'name' = cellshift.quote_table(root) AND root NOT IN (SELECT relation FROM cellshift.global_table)
         AND NOT EXISTS (SELECT FROM jsonb_to_recordset(definition -> 'key') AS key(name name) WHERE name NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = root));
     IF FOUND THEN
-        PERFORM pg_advisory_xact_lock(cellshift.get_named_lock('cellshift global log')); -- maintain_global_log would lock the same rows in another order.
         PERFORM cellshift.create_home_triggers(root, replaced.definition ->> 'function', '_' || root::oid::text, replaced.definition -> 'referrers' <> 'null', pg_current_xact_id());
-        INSERT INTO cellshift.global_table (relation, definition, has_unlogged_deletions) VALUES (root, replaced.definition, replaced.has_unlogged_deletions);
+        INSERT INTO cellshift.global_table (relation, definition, has_unlogged_deletions, replaced_relations)
+        VALUES (root, replaced.definition, replaced.has_unlogged_deletions, replaced.replaced_relations || replaced.relation);
         UPDATE cellshift.global_table SET definition = definition - 'name' WHERE relation = replaced.relation;
-        UPDATE cellshift.global_change SET relation = root WHERE relation = replaced.relation AND is_tombstone;
-        UPDATE cellshift.global_deleted_key SET relation = root WHERE relation = replaced.relation;
+        INSERT INTO cellshift.global_deleted_key (relation, key_hash, transaction_id, deleted_at)
+        SELECT root, key_hash, transaction_id, deleted_at FROM cellshift.global_deleted_key WHERE relation = replaced.relation ON CONFLICT DO NOTHING;
     END IF;
 END $$;
 

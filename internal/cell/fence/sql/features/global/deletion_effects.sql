@@ -95,21 +95,24 @@ LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     candidate record;
     setting record;
+    -- A replica runs no action for a migration's deletion.
+    is_migration boolean := coalesce(current_setting('cellshift.migration', true) <> '', false);
     setting_names text[] := nullif(current_setting('cellshift.global_setting_names', true), '');
 BEGIN
     IF cellshift.has_swapped_global_key(root) THEN
         RAISE EXCEPTION 'rows of global table % cannot be deleted yet, because its key and another column have exchanged their names', root USING
             ERRCODE = 'object_not_in_prerequisite_state', HINT = 'The controllers update its triggers some seconds after the commit.';
     END IF;
-    -- The caller knows only the foreign keys of the last installation. A replica runs no action for a migration's deletion.
+    -- The caller knows only the foreign keys of the last installation.
     FOR candidate IN
-        SELECT * FROM cellshift.list_reached_foreign_keys(root) WHERE (current_setting('cellshift.migration', true) <> '') IS NOT TRUE AND delete_action <> 'c'
+        SELECT * FROM cellshift.list_reached_foreign_keys(root) WHERE NOT is_migration AND delete_action <> 'c'
             AND (delete_action <> 'n' OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = child_table AND attnum = ANY (column_numbers) AND attnotnull))
     LOOP
         RAISE EXCEPTION 'rows of global table % cannot be deleted, because the foreign key % of % could keep or need them on another cell', root, candidate.key_name, candidate.child_table USING
             ERRCODE = 'object_not_in_prerequisite_state', HINT = 'Give it ON DELETE CASCADE, or SET NULL on columns that accept NULL, with `cellshift migrate`.';
     END LOOP;
-    FOR candidate IN SELECT trigger_oid, needs_check, tgfoid FROM cellshift.list_repeated_triggers(root), LATERAL (SELECT tgfoid FROM pg_trigger WHERE oid = trigger_oid OFFSET 0) AS triggers LOOP
+    FOR candidate IN SELECT trigger_oid, needs_check AND NOT is_migration AS needs_check, tgfoid
+        FROM cellshift.list_repeated_triggers(root), LATERAL (SELECT tgfoid FROM pg_trigger WHERE oid = trigger_oid OFFSET 0) AS triggers LOOP
         IF candidate.needs_check THEN
             PERFORM cellshift.refuse_deletion_trigger(root, candidate.trigger_oid, 'could keep them on another cell') FROM cellshift.list_called_sources(candidate.tgfoid) AS source
             WHERE source ~* E'\\mraise\\M(?!\\s+(debug|log|info|notice|warning)\\M)|\\massert\\M';

@@ -103,8 +103,9 @@ END $$;
 CREATE OR REPLACE FUNCTION cellshift.record_migrated_write(root oid, table_oid oid, updated_key text[], old_text text, new_text text) RETURNS void
 LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    INSERT INTO cellshift.global_migrated_write (relation, row_key, column_names, column_numbers, old_row, new_row, follows_tenant_access)
-    SELECT root, updated_key::text, array_agg(attname::text), array_agg(CASE table_oid WHEN root THEN attnum ELSE (SELECT attnum FROM pg_attribute WHERE attrelid = root AND attname = own.attname) END),
+    INSERT INTO cellshift.global_migrated_write (relation, row_key, column_types, column_names, column_numbers, old_row, new_row, follows_tenant_access)
+    SELECT root, updated_key::text, array_agg(atttypid), array_agg(attname::text),
+        array_agg(CASE table_oid WHEN root THEN attnum ELSE (SELECT attnum FROM pg_attribute WHERE attrelid = root AND attname = own.attname) END),
         old_text, new_text, coalesce(current_setting('cellshift.follows_tenant_access', true) = 'on', false)
-    FROM (SELECT attname, attnum FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS own;
+    FROM (SELECT attname, attnum, atttypid FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS own;
 END $$;

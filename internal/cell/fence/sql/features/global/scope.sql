@@ -39,7 +39,10 @@ BEGIN
         RETURN;
     ELSIF trigger_level = 'STATEMENT' THEN
         opened_scope := set_config('cellshift.migrated_statement', cellshift.format_global_scope(root), true);
-        PERFORM set_config('cellshift.follows_tenant_access', 'on', false) WHERE split_part(opened_scope, ' ', 3) <> '0'; -- For record_migrated_write.
+        -- For record_migrated_write. DDL and writes scan a table too, but only a query takes this lock.
+        PERFORM set_config('cellshift.follows_tenant_access', 'on', false)
+        WHERE current_setting('cellshift.follows_tenant_access', true) IS DISTINCT FROM 'on' AND split_part(opened_scope, ' ', 3) <> '0' AND EXISTS (
+            SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessShareLock' AND relation IN (SELECT cellshift.list_tenants_tables()::oid));
     ELSIF split_part(opened_scope, ' ', 2) = root::oid::text THEN
         IF opened_scope <> cellshift.format_global_scope(root) THEN
             RAISE EXCEPTION 'this migration derives a write of global table % from tenants'' rows, which the home lacks, so the write would be lost', root USING
