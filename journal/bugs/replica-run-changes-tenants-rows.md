@@ -11,6 +11,8 @@
 | Copies of random UUIDs dangled. | Only foreign keys were checked. | The last comparison searches the columns that can have such a copy, and stops with a conflict if one has. |
 | A second migration read the first one's random values. | It started before the comparison, which an open migration postpones. | It waits 15 s for that, and is then refused. |
 
+An independent test found that the first version hid the application's updates after the home's run, and took an updated UUID for a generated one. The home's log now marks a migration's updates, which tells both apart.
+
 Rejected: holding back a table that the run has written, during which no tenant could reference a new user. Stopping the replica at any difference once the run has also written tenants' rows, which an `updated_at` beside an unrelated backfill would do.
 
 **Open.** A copy in a column with another type, or in one with an unrelated name that is no new UUID column. A row that the run has deleted, or converted with `ALTER TYPE`, returns to the home's version when the application updates it.

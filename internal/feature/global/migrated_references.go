@@ -18,6 +18,14 @@ import (
 // migrationMark follows the D of a tombstone that a migration has logged.
 const migrationMark = "R"
 
+// migratedUpdate is the operation of a migration's UPDATE.
+const migratedUpdate = "U" + migrationMark
+
+// hasApplicationUpdate is true if the replica lacks an UPDATE of key from outside a migration.
+func (table *table) hasApplicationUpdate(key rowKey) bool {
+	return strings.Count(table.operations[key], "U") > strings.Count(table.operations[key], migratedUpdate)
+}
+
 // checkMigratedDeletions fails if the home's run has deleted a row that is referenced on the replica. The actions would delete rows that no run has seen.
 func (batch *batch) checkMigratedDeletions(ctx context.Context, table *table) error {
 	var keys []rowKey
@@ -76,7 +84,7 @@ const plainDeletion = "DP"
 func (batch *batch) addMissingTombstones(ctx context.Context, table *table) error {
 	var keys []rowKey
 	for key, operations := range table.operations {
-		if strings.ReplaceAll(operations, "U", "") == plainDeletion && table.changed[key] {
+		if strings.ReplaceAll(strings.ReplaceAll(operations, migratedUpdate, ""), "U", "") == plainDeletion && table.changed[key] {
 			keys = append(keys, key)
 		}
 	}
@@ -135,8 +143,14 @@ func (batch *batch) checkReferencedValues(ctx context.Context, table *table) err
 	if !table.needsComparison || table.isJoining() || table.replica.IsMigrationOpen || !table.isAltered && !table.replica.IsModified {
 		return nil
 	}
+	// Only a complete log shows which differences are the application's.
+	if batch.continuity != continuous || table.replica.HomeID != table.home.ID ||
+		slices.ContainsFunc(batch.entries, func(current entry) bool { return current.OID == table.home.OID && current.Key == "" }) {
+		return nil
+	}
+	keys = slices.DeleteFunc(keys, table.hasApplicationUpdate)
 	for _, current := range table.columns {
-		if current.isGeneratedIdentifier() && !table.isKeyColumn(current) {
+		if len(keys) > 0 && current.isGeneratedIdentifier() && !table.isKeyColumn(current) {
 			if err := batch.checkCopiedIdentifiers(ctx, table, current, keys); err != nil {
 				return err
 			}

@@ -20,7 +20,11 @@ type rowFields map[columnNumber]string
 // migratedRow combines the records of one row. before has the first old value of each column that the run has changed, and after the last new one.
 type migratedRow struct {
 	before, after rowFields
+	isRunOnHome   bool
 }
+
+// matchesRecordsSQL selects the pending records of table $1 that have one of the keys $2.
+const matchesRecordsSQL = `md5(row_key) = ANY (ARRAY(SELECT md5(unnest($2::text[] COLLATE "C")))) AND row_key IS NOT NULL AND relation = $1::oid AND NOT is_discarded`
 
 func parseRowFields(numbers []columnNumber, record string) rowFields {
 	fields := rowFields{}
@@ -55,15 +59,16 @@ func (batch *batch) readMigratedRows(ctx context.Context, table *table, keys []r
 	var key rowKey
 	var numbers []columnNumber
 	var oldRow, newRow string
-	rows, _ := batch.replica.Query(ctx, `SELECT row_key, column_numbers, old_row, new_row FROM cellshift.global_migrated_write
-		WHERE md5(row_key) = ANY (ARRAY(SELECT md5(unnest($2::text[] COLLATE "C")))) AND row_key IS NOT NULL
-		AND relation = $1::oid AND NOT is_discarded ORDER BY wal_position`, pgx.QueryExecModeExec, table.replica.OID,
+	var isRunOnHome bool
+	rows, _ := batch.replica.Query(ctx, `SELECT row_key, column_numbers, old_row, new_row, is_run_on_home FROM cellshift.global_migrated_write
+		WHERE `+matchesRecordsSQL+` ORDER BY wal_position`, pgx.QueryExecModeExec, table.replica.OID,
 		slices.DeleteFunc(slices.Clone(keys), func(key rowKey) bool { return strings.Contains(table.operations[key], "I") })) // ForEachRow reports the error.
-	_, err := pgx.ForEachRow(rows, []any{&key, &numbers, &oldRow, &newRow}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&key, &numbers, &oldRow, &newRow, &isRunOnHome}, func() error {
 		if migrated[key] == nil {
 			migrated[key] = &migratedRow{before: rowFields{}, after: rowFields{}}
 		}
 		row, oldFields := migrated[key], parseRowFields(numbers, oldRow)
+		row.isRunOnHome = row.isRunOnHome || isRunOnHome
 		for number, value := range parseRowFields(numbers, newRow) {
 			if value != oldFields[number] {
 				if _, isChanged := row.before[number]; !isChanged {
@@ -77,7 +82,8 @@ func (batch *batch) readMigratedRows(ctx context.Context, table *table, keys []r
 	return migrated, err
 }
 
-// repeatMigratedRows assigns each column that has its value from before the run again. It also keeps the run's identifiers, for checkReferencedValues.
+// repeatMigratedRows assigns each column that has its value from before the run again, until the home's run has updated the row.
+// From that update, it keeps only the replica's identifiers, for checkReferencedValues.
 func (batch *batch) repeatMigratedRows(ctx context.Context, table *table, migrated map[rowKey]*migratedRow) error {
 	layout, err := readRecordLayout(ctx, batch.replica, table)
 	if err != nil {
@@ -88,26 +94,45 @@ func (batch *batch) repeatMigratedRows(ctx context.Context, table *table, migrat
 		row   rowText
 	}
 	var assignments []assignment
+	// The home's run has updated the rows with these keys, to the replica's values or to others.
+	var equalKeys, differentKeys []rowKey
 	var key rowKey
 	var record string
 	rows, _ := batch.replica.Query(ctx, table.formatSQL(table.replica, `SELECT cellshift_input.element, cellshift.format_value(cellshift_row.*) FROM @input@ JOIN @relation@ cellshift_row ON @matches_key@`),
 		pgx.QueryExecModeExec, slices.Collect(maps.Keys(migrated))) // ForEachRow reports the error.
 	if _, err := pgx.ForEachRow(rows, []any{&key, &record}, func() error {
 		var names, values []string
-		fields := parseRowFields(layout.numbers, record)
+		fields, row := parseRowFields(layout.numbers, record), migrated[key]
+		hasMigratedUpdate, isEqual := strings.Contains(table.operations[key], migratedUpdate), true
 		for _, number := range layout.numbers {
 			current, isReplicated := layout.columns[number]
-			if value, isChanged := migrated[key].after[number]; table.isKeyColumn(current) {
+			value, isChanged := row.after[number]
+			isDifferent := isReplicated && isChanged && fields[number] != value
+			isEqual = isEqual && !isDifferent
+			isUnmigrated := !hasMigratedUpdate && !row.isRunOnHome && fields[number] == row.before[number]
+			if table.isKeyColumn(current) {
 				names, values = append(names, current.Name), append(values, fields[number])
-			} else if isReplicated && isChanged && (fields[number] == migrated[key].before[number] || current.isGeneratedIdentifier()) {
+			} else if isDifferent && (isUnmigrated || hasMigratedUpdate && !table.hasApplicationUpdate(key) && current.isGeneratedIdentifier()) {
 				names, values = append(names, current.Name), append(values, value)
 			}
+		}
+		if hasMigratedUpdate && isEqual {
+			equalKeys = append(equalKeys, key)
+		} else if hasMigratedUpdate {
+			differentKeys = append(differentKeys, key)
 		}
 		if len(names) > len(layout.keyNumbers) {
 			assignments = append(assignments, assignment{names, "{" + strings.Join(values, ",") + "}"})
 		}
 		return nil
 	}); err != nil {
+		return err
+	}
+	if _, err := batch.replica.Exec(ctx, `DELETE FROM cellshift.global_migrated_write WHERE `+matchesRecordsSQL, pgx.QueryExecModeExec, table.replica.OID, equalKeys); err != nil {
+		return err
+	}
+	if _, err := batch.replica.Exec(ctx, `UPDATE cellshift.global_migrated_write SET is_run_on_home = true WHERE NOT is_run_on_home AND `+matchesRecordsSQL,
+		pgx.QueryExecModeExec, table.replica.OID, differentKeys); err != nil {
 		return err
 	}
 	for _, group := range sliceutil.GroupBy(assignments, func(current assignment) string { return strings.Join(current.names, "\x00") }) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cellshift/cellshift/internal/local/pgtest"
 )
 
 func TestReplicatedUpdateKeepsTheColumnsThatTheRunHasChanged(t *testing.T) {
@@ -51,4 +53,34 @@ func TestJoiningReplicaRevivesNoRowWhoseDeletionIsPruned(t *testing.T) {
 	f.releaseKeys("credentials")
 	f.requireReplicated()
 	require.Equal(t, "revoked", f.home.queryText("SELECT kind FROM credentials"))
+}
+
+func TestUpdateAfterTheHomesRunIsReplicated(t *testing.T) {
+	t.Parallel()
+	f := newMigrationFixture(t)
+	for _, cell := range []testCell{f.replica, f.home} {
+		cell.execSQL(migrationSessionSQL + "ALTER TABLE users ADD workspace uuid; UPDATE users SET name = 'admin', workspace = md5('1')::uuid")
+	}
+	f.waitUntilCurrent()
+	f.home.execSQL("UPDATE users SET name = 'ann', workspace = md5('2')::uuid WHERE id = 1")
+	f.requireReplicated()
+	f.setMigration("")
+	f.requireReplicated()
+	require.NoError(t, CheckDiscardedWrites(t.Context(), pgtest.Connect(t, f.replica.AdminDSN)))
+}
+
+func TestUpdatedUUIDIsNoGeneratedIdentifier(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `ALTER TABLE users ADD workspace uuid; INSERT INTO users (id, workspace) VALUES (1, md5('1')::uuid);
+		CREATE TABLE workspaces (id uuid, org int); INSERT INTO workspaces VALUES (md5('1')::uuid, 1)`, "")
+	f.install()
+	stopReplication := f.startReplication()
+	f.waitUntilCurrent()
+	stopReplication()
+	for _, cell := range []testCell{f.replica, f.home} {
+		cell.execSQL("ALTER TABLE users ADD nickname text")
+	}
+	f.home.execSQL("UPDATE users SET workspace = md5('2')::uuid")
+	f.startReplication()
+	f.requireReplicated()
 }

@@ -132,7 +132,7 @@ BEGIN
     ELSIF old_key IS NULL AND new_key IS NULL THEN
         INSERT INTO cellshift.global_change (relation, operation) VALUES (root, 'T');
     ELSIF old_key = new_key THEN
-        INSERT INTO cellshift.global_change (relation, key, operation) VALUES (root, new_key, 'U');
+        INSERT INTO cellshift.global_change (relation, key, operation) VALUES (root, new_key, CASE WHEN current_setting('cellshift.migration', true) <> '' THEN '` + migratedUpdate + `' ELSE 'U' END);
     ELSIF is_referenced AND TG_OP = 'DELETE' THEN
         INSERT INTO cellshift.global_change (relation, key, operation, is_tombstone, deletion_number, old_columns, old_row, settings)
         VALUES (root, old_key, CASE WHEN current_setting('cellshift.migration', true) <> '' THEN 'D` + migrationMark + `' ELSE 'D' END, true, deletion_number,

@@ -43,3 +43,5 @@ ALTER TABLE cellshift.global_table ALTER has_unlogged_deletions SET DEFAULT fals
 ALTER TABLE cellshift.global_table ADD IF NOT EXISTS replaced_relations regclass[] NOT NULL DEFAULT '{}';
 -- The types of column_numbers at the write.
 ALTER TABLE cellshift.global_migrated_write ADD IF NOT EXISTS column_types oid[];
+-- The home's run has updated the row too, so every replica's run has ended.
+ALTER TABLE cellshift.global_migrated_write ADD IF NOT EXISTS is_run_on_home boolean NOT NULL DEFAULT false;
