@@ -27,16 +27,21 @@ func newManyKeysChecker(t *testing.T, blobRule string) *refcheck.Checker {
 
 func TestFullCacheKeepsTheComparisonOfALocalRow(t *testing.T) {
 	t.Parallel()
-	checker := newManyKeysChecker(t, "reference")
-	violations, err := checker.CheckTenant(t.Context())
-	require.NoError(t, err)
-	require.Empty(t, violations)
-	require.NoError(t, checker.Source.Pool.Use(t.Context(), func(conn *pgx.Conn) error {
-		return conn.PgConn().Exec(t.Context(), "BEGIN READ WRITE; UPDATE public.regions SET tax_rate = 20; COMMIT").Close()
-	}))
-	hasChanged, err := checker.HasChangedRows(t.Context(), func(table *tenancy.Table) bool { return table.Kind == tenancy.KindLocal })
-	require.NoError(t, err)
-	require.True(t, hasChanged)
+	for name, blobRule := range map[string]string{"reference": "reference", "immutable": "{kind: shared, immutable: true}"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checker := newManyKeysChecker(t, blobRule)
+			violations, err := checker.CheckTenant(t.Context())
+			require.NoError(t, err)
+			require.Empty(t, violations)
+			require.NoError(t, checker.Source.Pool.Use(t.Context(), func(conn *pgx.Conn) error {
+				return conn.PgConn().Exec(t.Context(), "BEGIN READ WRITE; UPDATE public.regions SET tax_rate = 20; COMMIT").Close()
+			}))
+			hasChanged, err := checker.HasChangedRows(t.Context(), func(table *tenancy.Table) bool { return table.Kind == tenancy.KindLocal })
+			require.NoError(t, err)
+			require.True(t, hasChanged)
+		})
+	}
 }
 
 func TestMoreLocalRowsThanAPauseComparesAreRefused(t *testing.T) {

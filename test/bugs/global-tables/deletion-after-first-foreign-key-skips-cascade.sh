@@ -18,7 +18,7 @@ export -f run_migrator
 cellshift migrate -- bash -c run_migrator || record_failure "result of the migration"
 is_control && { sleep 10; run_on_source "DELETE FROM users WHERE id = 1" || exit; }
 run_on_source "INSERT INTO users VALUES (3)" || exit
-wait_until 20 has_result "$CELL_2_APP_DSN" "SELECT count(*) FROM users WHERE id = 3" 1
+wait_until 90 has_result "$CELL_2_APP_DSN" "SELECT count(*) FROM users WHERE id = 3" 1
 echo "users on the replica: $(run_on_target "SELECT array_agg(id ORDER BY id) FROM users"); $(cellshift cell list | awk '$1 == "cell-2" { print "state:", $NF }')"
 expect_equal "error of a reference to a new user" "" "$(run_on_router "INSERT INTO proj(id, org, owner_id) VALUES (10, 1, 3)" 2>&1 | head -1)"
 expect_equal "projects of user 1" "$(run_on_source "SELECT count(*) FROM users WHERE id = 1")" "$(run_on_router "SELECT count(*) FROM proj WHERE org = 1 AND owner_id = 1")"

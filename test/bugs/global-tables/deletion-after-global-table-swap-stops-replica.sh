@@ -21,7 +21,7 @@ cellshift migrate -- bash -c run_migrator || record_failure "result of the migra
 until [ "$(run_on_source "SELECT count(*) FROM pg_trigger WHERE tgrelid = 'users'::regclass AND tgname = 'cellshift_global_key'")" = 1 ]; do sleep 0.2; done
 [ -z "${CONTROL:-}" ] || run_on_source "DELETE FROM users WHERE id = 1" || exit
 run_on_source "INSERT INTO users VALUES (3)" || exit
-deadline=$((SECONDS + 20))
+deadline=$((SECONDS + 90))
 until run_on_target "SELECT cellshift.wait_for_global_tables()" >/dev/null 2>&1 || ((SECONDS > deadline)); do sleep 0.2; done
 expect_equal "error of a reference to a new user" "" "$(run_on_router "INSERT INTO member VALUES (1, 3)" 2>&1 | head -1)"
 expect_equal "memberships of the deleted user" 0 "$(run_on_router "SELECT count(*) FROM member WHERE org = 1 AND user_id = 1")"

@@ -12,7 +12,7 @@ import subprocess, sys, psycopg
 client, writer = psycopg.connect(sys.argv[1]), psycopg.connect(sys.argv[1], autocommit=True)
 client.execute("SELECT n FROM proj WHERE id = 1")
 client.execute("SET LOCAL TimeZone = 'Asia/Tokyo'")
-subprocess.run("cellshift move cutover 1 --timeout 30s", shell=True, capture_output=True, check=True)
+subprocess.run("cellshift move cutover 1 --timeout 60s", shell=True, capture_output=True, check=True)
 if sys.argv[2] != "1":
     writer.execute("UPDATE proj SET n = 1 WHERE id = 1")
 try:

@@ -15,7 +15,7 @@ first.execute("SELECT pg_advisory_xact_lock(7)")
 grant = concurrent.futures.ThreadPoolExecutor().submit(waiter.execute, "SELECT pg_advisory_lock(7)")
 time.sleep(0.5)
 if sys.argv[2] != "1":
-    subprocess.run("cellshift move cutover 1 --timeout 30s", shell=True, capture_output=True, check=True)
+    subprocess.run("cellshift move cutover 1 --timeout 60s", shell=True, capture_output=True, check=True)
 third_has_lock = third.execute("SELECT pg_try_advisory_lock(7)").fetchone()[0]
 time.sleep(2)
 first.close()

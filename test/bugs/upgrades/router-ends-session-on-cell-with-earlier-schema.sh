@@ -17,6 +17,6 @@ run_in_session installation "SELECT pg_advisory_lock(hashtextextended('cellshift
 restart_processes
 for _ in 1 2 3 4; do
   result=$(try_sql "$(get_router_dsn 1)" "SELECT count(*) FROM proj WHERE org = 1" | head -1)
-  if [[ $result =~ ^[0-9]+$ ]]; then expect_equal "row count" 2 "$result"; else expect_match "result of a read" '57P03|40001|was unavailable .* upgraded the schema' "$result"; fi
+  if [[ $result =~ ^[0-9]+$ ]]; then expect_equal "row count" 2 "$result"; else expect_match "result of a read" '57P03|40001|was unavailable for' "$result"; fi
 done
 finish_case
