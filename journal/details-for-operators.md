@@ -105,9 +105,10 @@ records that have old rows, and `move status` counts them under `preserved`. Del
 
 An audit stores about 256 MiB at most, and stops at 64 MiB for explained keys that the owner has. It only counts further keys.
 If one of those is missing on the owner, the audit fails, so that its row stays in the old copy. One that the owner has is repaired without a record.
+The audit that follows a migration's write to the copy treats a row with other values like a missing one. If the owner has lost commits, every differing row is stored, also of `immutable` tables.
 
 If `cellshift migrate` has written a copy and no audit has followed, a purge or an abort first compares the copy with the owner, and waits while the owner is unreachable.
-It stores the rows that the owner lacks in the same table, and up to 64 MiB of those that it has with other values. A row with a remapped ID counts as different.
+It stores the rows that differ in the same table. For a copy that the cell has never served, it stores only 64 MiB of those that the owner has with other values. A row with a remapped ID counts as different.
 
 This prints the preserved rows with their columns:
 

@@ -63,8 +63,10 @@ type Audit struct {
 	// ContinuousTables is the result of ListContinuousTables.
 	ContinuousTables map[string]*transfer.Table
 
-	// precedesRepair restricts the records to rows that the owner lacks. precedesDeletion lifts the size limit for such rows.
+	// precedesRepair restricts the records to rows that are not expendable. precedesDeletion lifts the size limit for such rows.
 	precedesRepair, precedesDeletion bool
+	// hasUniqueValues is true if the copy can have values that the owner lacks, from a migration or from lost commits. None of its rows is expendable then.
+	hasUniqueValues bool
 	// storedBytes is the size of the records of this epoch.
 	storedBytes atomic.Int64
 
@@ -82,6 +84,11 @@ func (audit *Audit) CompareChunks(ctx context.Context) error {
 	if err := audit.readStoredBytes(ctx); err != nil {
 		return err
 	}
+	writes, err := listMigrationWrites(ctx, audit.Applier)
+	if err != nil {
+		return err
+	}
+	audit.hasUniqueValues = len(writes) > 0
 	if err := audit.Replication.RunSweeps(ctx, audit.Tracker.ListAuditSweeps(audit.Request), audit.ContinuousTables); err != nil {
 		return err
 	}

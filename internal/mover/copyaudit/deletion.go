@@ -33,7 +33,11 @@ type DeletionAudit struct {
 
 // PreserveRows stores the rows that the owner lacks or has with other values, as explained differences.
 func (deletion DeletionAudit) PreserveRows(ctx context.Context) error {
-	audit := &Audit{Applier: deletion.Applier, Request: deletion.Request, precedesDeletion: true}
+	wasServed, err := readWasServed(ctx, deletion.Applier)
+	if err != nil {
+		return err
+	}
+	audit := &Audit{Applier: deletion.Applier, Request: deletion.Request, precedesDeletion: true, hasUniqueValues: wasServed}
 	for _, copied := range deletion.CopySchema.Tables {
 		if copied.Kind != tenancy.KindOwned {
 			continue
@@ -48,14 +52,40 @@ func (deletion DeletionAudit) PreserveRows(ctx context.Context) error {
 			listDifferences = deletion.listAllKeys
 		}
 		for _, fromSQL := range selections {
-			if err := deletion.Throttle.RunRead(ctx, func() error {
-				return audit.recordListing(ctx, table, "", true, func(visit differenceVisitor) error { return listDifferences(ctx, table, fromSQL, visit) })
-			}); err != nil {
+			if err := deletion.preserveSelection(ctx, audit, table, fromSQL, listDifferences); err != nil {
+				return err
+			}
+		}
+	}
+	return deletion.preserveImmutableRows(ctx, audit)
+}
+
+// preserveImmutableRows covers the rows that replication has copied, and that it deletes or overwrites if the owner has lost them. A purge has no Catalog, and keeps them.
+func (deletion DeletionAudit) preserveImmutableRows(ctx context.Context, audit *Audit) error {
+	if deletion.Applier.Catalog == nil {
+		return nil
+	}
+	for _, table := range deletion.Applier.Catalog.Shared {
+		keys, err := deletion.Applier.ListCopiedKeys(ctx, table, nil)
+		if err != nil {
+			return err
+		}
+		for page := range slices.Chunk(keys, differencePageSize) {
+			if err := deletion.preserveSelection(ctx, audit, table, table.Target.GetKeysSQL(page), deletion.Pair.LookUpTargetRows); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// selectionComparison visits the keys of the copy's rows in fromSQL that differ.
+type selectionComparison func(ctx context.Context, table *transfer.Table, fromSQL string, visit differenceVisitor) error
+
+func (deletion DeletionAudit) preserveSelection(ctx context.Context, audit *Audit, table *transfer.Table, fromSQL string, listDifferences selectionComparison) error {
+	return deletion.Throttle.RunRead(ctx, func() error {
+		return audit.recordListing(ctx, table, "", true, func(visit differenceVisitor) error { return listDifferences(ctx, table, fromSQL, visit) })
+	})
 }
 
 // pairTable compares the columns that both cells have. isComparable is false if the owner lacks a table with the same key.

@@ -45,20 +45,19 @@ type differencePage struct {
 	table       *transfer.Table
 	kind        verify.DifferenceKind
 	isExplained bool
-	keys        []changelog.Key
+	// isExpendable is true if the owner's rows are presumably newer than the old ones, which may then be repaired without a record.
+	isExpendable bool
+	keys         []changelog.Key
 }
 
 func (page *differencePage) isMissing() bool { return page.kind.IsMissingOnSource() }
-
-// isExpendable is true if the owner's rows are presumably newer than the old ones, which may then be repaired without a record.
-func (page *differencePage) isExpendable() bool { return page.isExplained && !page.isMissing() }
 
 func (page *differencePage) getByteLimit() int64 {
 	limit := int64(maxStoredBytes)
 	if failpoint.IsEnabled("audit/reduce-size-limit") {
 		limit /= 1024
 	}
-	if page.isExpendable() {
+	if page.isExpendable {
 		return limit / 4
 	}
 	return limit
@@ -103,14 +102,15 @@ type (
 func (audit *Audit) recordListing(ctx context.Context, table *transfer.Table, snapshot pg.SnapshotID, isExplained bool, listing differenceListing) error {
 	pages := map[verify.DifferenceKind]*differencePage{}
 	for kind := range descriptions {
-		pages[kind] = &differencePage{table: table, kind: kind, isExplained: isExplained}
+		canLoseValues := kind.IsMissingOnSource() || kind == verify.DifferenceChanged && audit.hasUniqueValues
+		pages[kind] = &differencePage{table: table, kind: kind, isExplained: isExplained, isExpendable: isExplained && !canLoseValues}
 	}
 	flushPage := func(page *differencePage) error {
 		defer func() { page.keys = nil }()
 		switch {
-		case len(page.keys) == 0, audit.precedesRepair && !page.isMissing():
+		case len(page.keys) == 0, audit.precedesRepair && page.isExpendable:
 			return nil
-		case audit.precedesDeletion && page.isMissing(), audit.storedBytes.Load() < page.getByteLimit():
+		case audit.precedesDeletion && !page.isExpendable, audit.storedBytes.Load() < page.getByteLimit():
 			return audit.storePage(ctx, snapshot, page)
 		default:
 			return audit.countPage(ctx, page)
@@ -183,6 +183,11 @@ func (audit *Audit) storePage(ctx context.Context, snapshot pg.SnapshotID, page 
 // expendable, they count as unexplained, so that the audit fails and their rows stay in the old copy.
 func (audit *Audit) countPage(ctx context.Context, page *differencePage) error {
 	return audit.Applier.UseTarget(ctx, func(conn *pgx.Conn) error {
+		if !page.isExpendable { // A record of earlier rows does not preserve the current ones.
+			if err := audit.archiveRecords(ctx, conn, page); err != nil {
+				return err
+			}
+		}
 		_, err := conn.Exec(ctx, `WITH updated AS (
 				UPDATE cellshift.copy_audit_difference SET request = $4::bigint, description = $5::text, is_explained = is_explained AND $6::boolean, is_missing = is_missing OR $7::boolean
 				WHERE tenant = $1::text AND epoch = $2::bigint AND relation = $3::text AND key_digest = ANY (ARRAY(SELECT key_digest FROM `+page.getKeysSQL()+`))
@@ -191,7 +196,7 @@ func (audit *Audit) countPage(ctx context.Context, page *differencePage) error {
 			SELECT $1, $2, $3, $4, $5, $8::boolean, $7, convert_to($5, 'SQL_ASCII'), $9::bigint - count(*) FROM updated HAVING count(*) < $9
 			ON CONFLICT (tenant, epoch, relation, key_digest) DO UPDATE SET request = $4, is_explained = stored.is_explained AND $8,
 				key_count = excluded.key_count + CASE WHEN stored.request = $4 THEN stored.key_count ELSE 0 END`,
-			append(audit.getArguments(page), page.isExpendable(), len(page.keys))...)
+			append(audit.getArguments(page), page.isExpendable, len(page.keys))...)
 		return err
 	})
 }

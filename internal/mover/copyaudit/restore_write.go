@@ -84,6 +84,9 @@ func (candidate *candidate) getWriteSQL() (statement, refusal string) {
 		rows := sliceutil.Map(subtractRows(candidate.preserved, candidate.owned), func(row rowValues) string { return "(" + strings.Join(sliceutil.Map(row, formatValue), ", ") + ")" })
 		return fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES %s;", table.Name.Quote(), transfer.JoinColumns(columns, tenancy.Column.Quote), strings.Join(rows, ", ")), ""
 	}
+	if table.Kind == tenancy.KindShared {
+		return "", "the owner has another row with this key, and the table is immutable"
+	}
 	var assignments []string
 	for index, column := range columns {
 		if isSameValue(candidate.preserved[0][index], candidate.owned[0][index]) {
