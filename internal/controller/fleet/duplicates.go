@@ -107,6 +107,10 @@ func (r *Registrar) confirmClaims(ctx context.Context, s session, schema *tenanc
 			return err
 		}
 	}
+	// The cell's row precedes the route. One other cell with a root row can win the claim.
+	if err := r.insertAllFenceRows(ctx, s, slices.DeleteFunc(slices.Clone(keys), func(key domain.TenantKey) bool { return len(otherCells[key]) == 1 })); err != nil {
+		return err
+	}
 	err = forEach(ctx, keys, func(ctx context.Context, key domain.TenantKey) error {
 		_, err := r.store.UpdateTenant(ctx, key, func(tenant authority.Tenant) error {
 			tenant.ConfirmClaim(otherCells[key], slices.Contains(ownRoots, key))

@@ -59,7 +59,7 @@ func (r *Registrar) claimRootRows(ctx context.Context, s session, schema *tenanc
 	if err := r.claimKeys(ctx, s.name, unrecorded); err != nil {
 		return err
 	}
-	if err := r.insertFenceRows(ctx, s, keys); err != nil {
+	if err := r.insertAllFenceRows(ctx, s, keys); err != nil {
 		return err
 	}
 	if err := r.confirmClaims(ctx, s, schema, r.listPendingClaims(s.name)); err != nil {
@@ -121,9 +121,17 @@ func (r *Registrar) claimKeys(ctx context.Context, name string, keys []domain.Te
 	return errors.Join(err, r.store.Synchronize(ctx))
 }
 
-// insertFenceRows gives the cell a row for each of keys that has none. A stale mirror is harmless:
-// a cell that a tenant has moved to or from has a row, and fence.Register never changes one.
+// insertFenceRows is insertAllFenceRows without the cell's own pending claims. Their rows would admit a sign-up with a key that another cell can have accepted.
 func (r *Registrar) insertFenceRows(ctx context.Context, s session, keys []domain.TenantKey) error {
+	return r.insertAllFenceRows(ctx, s, slices.DeleteFunc(slices.Clone(keys), func(key domain.TenantKey) bool {
+		tenant := r.store.GetTenant(key)
+		return tenant.GetIsClaimPending() && tenant.GetCell() == s.name
+	}))
+}
+
+// insertAllFenceRows gives the cell a row for each of keys that has none. A stale mirror is harmless:
+// a cell that a tenant has moved to or from has a row, and fence.Register never changes one.
+func (r *Registrar) insertAllFenceRows(ctx context.Context, s session, keys []domain.TenantKey) error {
 	for batch := range slices.Chunk(keys, rowsPerRegistration) {
 		var rows []fence.Status
 		for _, key := range batch {
