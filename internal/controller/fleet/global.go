@@ -255,24 +255,15 @@ func (m *monitor) watchGlobalTables(ctx context.Context, s session) error {
 // checkReplicasRegistered fails if the home waits for a replica that the authority lacks, as during a recovery.
 // It ends the wait for one whose removal the home has missed.
 func (i *Installer) checkReplicasRegistered(ctx context.Context, home session) error {
-	names, err := fence.ListKnownCells(ctx, home.Conn)
-	if err != nil {
+	missing, removed, err := i.cells.listUnregisteredCells(ctx, home)
+	for _, name := range removed {
+		err = errors.Join(err, fence.DeleteKnownCell(ctx, home.Conn, name))
+	}
+	if err != nil || len(missing) == 0 {
 		return err
 	}
-	var missingError error
-	for _, name := range slices.DeleteFunc(names, func(name domain.CellName) bool { return i.store.Cells.Get(string(name)) != nil }) {
-		removal, err := i.store.RemovedCells.Read(ctx, string(name))
-		if err == nil && removal.Revision != 0 {
-			err = fence.DeleteKnownCell(ctx, home.Conn, name)
-		} else if err == nil {
-			missingError = fmt.Errorf("no deleted global key is released while cell %[1]s is not registered: run `cellshift cell add` for it, "+
-				"or, if it is gone for good, DELETE FROM cellshift.known_cell WHERE name = '%[1]s' on this cell", name)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return missingError
+	return fmt.Errorf("no deleted global key is released while cell %[1]s is not registered: run `cellshift cell add` for it, "+
+		"or, if it is gone for good, DELETE FROM cellshift.known_cell WHERE name = '%[1]s' on this cell", missing[0])
 }
 
 // demoteFormerHome precedes the confirmation of a server, which can have been restored to a time when it was the home.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cellshift/cellshift/internal/cell/fence"
+	"github.com/cellshift/cellshift/internal/controller/authority"
 	"github.com/cellshift/cellshift/internal/domain"
 )
 
@@ -43,4 +44,38 @@ func (c *Connector) readKnownCells(ctx context.Context, added session) (names []
 		}
 	}
 	return names, nil
+}
+
+// listUnregisteredCells returns the cells that the cell of s knows and the authority lacks: missing ones, as during a recovery, and those whose removal s has missed.
+func (c *Connector) listUnregisteredCells(ctx context.Context, s session) (missing, removed []domain.CellName, err error) {
+	names, err := fence.ListKnownCells(ctx, s.Conn)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, name := range slices.DeleteFunc(names, func(name domain.CellName) bool { return c.store.Cells.Get(string(name)) != nil }) {
+		switch removal, err := c.store.RemovedCells.Read(ctx, string(name)); {
+		case err != nil:
+			return nil, nil, err
+		case removal.Revision != 0:
+			removed = append(removed, name)
+		default:
+			missing = append(missing, name)
+		}
+	}
+	return missing, removed, nil
+}
+
+// checkNoCellMissing fails if a migration of the ready cells would skip one that a recovery has yet to add.
+func (c *Connector) checkNoCellMissing(ctx context.Context) error {
+	if len(c.listDSNs()) == 0 {
+		return authority.NewError(authority.ErrInvalidState, "no cell is registered, so none would be migrated: run `cellshift cell add` for every cell")
+	}
+	return c.useReadyCells(ctx, func(s session) error {
+		missing, _, err := c.listUnregisteredCells(ctx, s)
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+		return authority.NewError(authority.ErrInvalidState, "cell %[1]s is not registered, and would miss the migration: run `cellshift cell add` for it, "+
+			"or, if it is gone for good, DELETE FROM cellshift.known_cell WHERE name = '%[1]s' on cell %[2]s", missing[0], s.name)
+	})
 }

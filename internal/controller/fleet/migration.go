@@ -59,6 +59,11 @@ func (a *Admin) RevokeLapsedLeases(ctx context.Context) error {
 // It returns the cells' primaries: in the order of their names, but with the home of the global tables last,
 // so that no change of the home's run is replicated to a cell that has not had its own.
 func (a *Admin) SetMigration(ctx context.Context, id fence.MigrationID) ([]*cellshiftv1.CellAddress, error) {
+	if id != "" {
+		if err := a.cells.checkNoCellMissing(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return a.updateMigratedCells(ctx, func(s session) error {
 		return fence.SetMigration(ctx, s.Conn, id, id.BindToCell(domain.CellName(s.name)))
 	})
