@@ -70,7 +70,7 @@ A disk is recognized as old if it is more than about 2 s behind what a reachable
 
 | `waiting_for` | Remedy |
 |---|---|
-| `cell X to be reachable` | Restore the cell. To leave a target that hangs, run `move abort` and start a move to another cell; a later purge deletes the partial copy. If the target is gone for good, `cell remove X --force` fails its moves and releases their sources, also after a commit whose activation is unconfirmed; writes that only the target accepted are then lost. |
+| `cell X to be reachable` | Restore the cell. To leave a target that hangs, run `move abort` and start a move to another cell; a later purge deletes the partial copy. If the target is gone for good, `cell remove X --force` fails its moves and releases their sources. After a commit, even with an unconfirmed activation, also run `move revert --accept-lost-writes`. |
 | `host H of X to confirm …`, `the old copy is kept until host H …` | A cutover waits for a silent standby, and a purge also for a stopped standby of the owner. Repair it, or repeat `cell add` with a DSN that omits it. |
 | `… the target has lost the final round …` | An asynchronous standby of the target was promoted right after the commit, and the tenant is refused everywhere. `move abort` makes the source the owner again. Writes that only the target's old primary accepted are lost, as in any asynchronous failover. |
 | `a long write transaction of the tenant to end: …` | None for [writers of up to about 3 s](../docs/internals/cutover.md#long-writers). Shorten or suspend longer ones, or run `move limits TENANT --cancel-writers-after 1s`. For writers on direct connections, a higher `--max-pause` allows up to 4.5 s. |

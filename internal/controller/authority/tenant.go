@@ -284,9 +284,7 @@ func (t Tenant) ForgetCell(cell string, isReachable bool) error {
 			if cutover.GetDecision() == authorityv1.Decision_DECISION_UNSPECIFIED {
 				return NewError(ErrTryLater, "tenant %q is in a cutover", t.Key)
 			}
-			if t.Job.GetTarget() == cell {
-				t.RollBackCutover(cutover.GetAttempt()) // The sealed source has the only copy that remains.
-			}
+			// A removed target can have been activated, and have accepted writes. Only a promotion then serves the source's copy.
 			t.CompleteCutover(cutover.GetAttempt(), Completion{})
 		}
 		t.DropJob(fmt.Sprintf("cell %s was removed", cell))

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The target's server is lost for good after the authority's commit and before the activation, so it has accepted no write.
-# The operator runs the documented remedies, `move abort` and `cell remove cell-2 --force`.
+# The operator runs the documented remedies, `move abort`, `cell remove cell-2 --force` and `move revert --accept-lost-writes`.
 # Expected: the source, which has every acknowledged write, serves the tenant again.
 # CONTROL=1 loses the target at the start of the attempt instead.
 . "$(dirname "$0")/../lib.sh"
@@ -21,6 +21,7 @@ sleep 5
 echo "move status: $(get_move_field phase): $(get_move_field waiting_for | cut -c1-120)"
 echo "move abort: $(cellshift move abort 1 --timeout 5s 2>&1 | tail -1 | cut -c1-160)"
 echo "cell remove: $(cellshift cell remove cell-2 --force 2>&1 | tail -1)"
+is_control || echo "move revert: $(cellshift move revert 1 --accept-lost-writes --timeout 60s 2>&1 | tail -1)"
 wait_until 20 run_on_router "UPDATE proj SET n = n WHERE id = 1"
 expect_equal "route" cell-1 "$(get_route_cell 1)"
 expect_equal "read through the router" 7 "$(run_on_router "SELECT n FROM proj WHERE id = 1" 2>&1)"
