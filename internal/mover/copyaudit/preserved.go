@@ -86,7 +86,7 @@ func (key PreservedKey) isSelectedBy(selector string) bool {
 // CheckConfirmations fails if one of selectors selects none of keys.
 func CheckConfirmations(keys []PreservedKey, selectors []string) error {
 	for _, selector := range selectors {
-		if !slices.ContainsFunc(keys, func(key PreservedKey) bool { return key.isSelectedBy(selector) }) {
+		if selector != ConfirmSequences && !slices.ContainsFunc(keys, func(key PreservedKey) bool { return key.isSelectedBy(selector) }) {
 			return fmt.Errorf("%q selects no unconfirmed key: run the command without --confirm to list them", selector)
 		}
 	}

@@ -33,8 +33,10 @@ var errDecisionOutdated = errors.New("a decision of the restoration is outdated"
 // writes the rows, which locks their keys, and commits if the proof still holds after a round that began later.
 type Restoration struct {
 	*Audit
-	// Confirmed has IDs, table names or ConfirmAll. They select among the keys that an earlier restoration has left unconfirmed.
+	// Confirmed has IDs, table names or ConfirmAll, which select among the keys that an earlier restoration has left unconfirmed, and ConfirmSequences.
 	Confirmed []string
+	// TenantSequences has the names that the tenancy file declares for the tenant.
+	TenantSequences []tenancy.TableName
 	// RootTable is that of the old copy. The tenant's row in it is presumed never to be deleted and inserted again.
 	RootTable *tenancy.Table
 	// WaitForRound returns after a complete round that began after the call. hasPendingChanges is true if the old copy can still lack an earlier change.
@@ -84,6 +86,7 @@ func (restoration *Restoration) tryRestoration(ctx context.Context) error {
 	for _, current := range pages {
 		for _, candidate := range current.candidates {
 			candidate.State, candidate.Reason = candidate.decideRestoration()
+			restoration.requireAdvancedSequences(candidate)
 		}
 		if writable := current.filterCandidates(func(candidate *candidate) bool { return candidate.State == stateWritable }); len(writable.candidates) > 0 {
 			writes = append(writes, writable)

@@ -56,7 +56,10 @@ func (candidate *candidate) getKey() changelog.Key { return changelog.NewKey(can
 // stateWritable is the result of decideRestoration for rows that are to be written. It is stored until their commit is known.
 const stateWritable RestoreState = ""
 
-const unchangedKeyReason = "a DELETE or UPDATE since the flip would not have found the row, and so is not in the log"
+const (
+	unchangedKeyReason  = "a DELETE or UPDATE since the flip would not have found the row, and so is not in the log"
+	incompleteLogReason = "the log has not shown every change of the table since the flip"
+)
 
 // decideRestoration returns stateWritable only if no later write or deletion can be undone, or the operator has accepted that.
 func (candidate *candidate) decideRestoration() (state RestoreState, reason string) {
@@ -77,7 +80,7 @@ func (candidate *candidate) decideRestoration() (state RestoreState, reason stri
 	case candidate.isConfirmed && (!hasChanged || !candidate.wasShownUnchanged):
 		return stateWritable, ""
 	case !candidate.isLogComplete:
-		return StateUnconfirmed, "the log has not shown every change of the table since the flip"
+		return StateUnconfirmed, incompleteLogReason
 	case hasChanged:
 		return StateUnconfirmed, "the key, or a row that it references, was written or deleted after the flip"
 	case !isUpdate:

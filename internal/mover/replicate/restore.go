@@ -13,6 +13,7 @@ func (auditor *auditor) restorePreservedRows(ctx context.Context) error {
 		return nil
 	}
 	restoration := copyaudit.Restoration{Audit: auditor.copyAudit, Confirmed: request.GetConfirmed(), RootTable: auditor.target.Catalog.Schema.Root, WaitForRound: auditor.waitForLaterRound}
+	restoration.TenantSequences = auditor.source.Catalog.Schema.Sequences.ListTenantNames(auditor.Lease.Tenant)
 	return restoration.RestoreRows(ctx)
 }
 
