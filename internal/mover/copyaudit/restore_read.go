@@ -41,7 +41,7 @@ func (restoration *Restoration) readCandidates(ctx context.Context) (pages []pag
 	if err != nil {
 		return nil, fmt.Errorf("read cellshift.copy_audit_difference: %w", err)
 	}
-	for _, table := range restoration.Applier.Catalog.Owned {
+	for _, table := range slices.Concat(restoration.Applier.Catalog.Shared, restoration.Applier.Catalog.Owned) {
 		for candidates := range slices.Chunk(byTable[table.GetName()], restorePageSize) {
 			for _, candidate := range candidates {
 				candidate.table = table
@@ -158,9 +158,13 @@ func (restoration *Restoration) readOwner(ctx context.Context, current page) err
 	for _, candidate := range current.candidates {
 		shownRows[candidate], candidate.OwnerRows = candidate.OwnerRows, nil
 	}
-	query := fmt.Sprintf(`SELECT %s, %s, %s::text COLLATE "C", coalesce(%s = %s, false),
+	isOfTenantSQL := "true" // An immutable row is every tenant's.
+	if side.Kind != tenancy.KindShared {
+		isOfTenantSQL = fmt.Sprintf("coalesce(%s = %s, false)", side.GetOwnerExpression(alias), pg.QuoteLiteral(side.Tenant))
+	}
+	query := fmt.Sprintf(`SELECT %s, %s, %s::text COLLATE "C", %s,
 		format('tableoid = %%L AND ctid = %%L AND xmin = %%L', `+alias+`.tableoid, `+alias+`.ctid, `+alias+`.xmin) %s ORDER BY 3`,
-		side.GetKeySQL(side.Key), getValuesSQL(current.table, side), side.GetStoredRowSQL(alias), side.GetOwnerExpression(alias), pg.QuoteLiteral(side.Tenant), side.GetKeysSQL(current.listKeys()))
+		side.GetKeySQL(side.Key), getValuesSQL(current.table, side), side.GetStoredRowSQL(alias), isOfTenantSQL, side.GetKeysSQL(current.listKeys()))
 	var values rowValues
 	var text, version string
 	var isOfTenant bool
