@@ -43,8 +43,9 @@ func (batch *batch) recoverLog(ctx context.Context) (err error) {
 		return err
 	}
 	// A restored home can have tombstones that it would have pruned long ago, and whose tokens the replica has pruned.
-	entries, err := batch.readEntries(ctx, `cellshift.global_change WHERE NOT (pg_visible_in_snapshot(transaction_id, $1) AND pg_visible_in_snapshot(transaction_id, $2))
-		AND NOT (is_tombstone AND created_at < now() - $3::interval)`, batch.base.Snapshot, batch.from.Snapshot, 3*DefaultRetention.TombstoneAge/2)
+	// An entry with the transaction ID 0 is from another server, and precedes the oldest checkpoint.
+	entries, err := batch.readEntries(ctx, `cellshift.global_change WHERE (NOT (pg_visible_in_snapshot(transaction_id, $1) AND pg_visible_in_snapshot(transaction_id, $2)) OR $4 AND transaction_id = '0')
+		AND NOT (is_tombstone AND created_at < now() - $3::interval)`, batch.base.Snapshot, batch.from.Snapshot, 3*DefaultRetention.TombstoneAge/2, batch.continuity == behind)
 	batch.entries = slices.DeleteFunc(entries, func(current entry) bool { return isApplied[current.Token] })
 	if err != nil {
 		return err

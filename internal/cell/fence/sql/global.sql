@@ -36,12 +36,14 @@ BEGIN
     PERFORM pg_advisory_xact_lock(cellshift.get_named_lock('cellshift global log'));
     -- The log is new, or its transaction IDs are those of another server. A random checksum makes every replica compare its tables.
     IF NOT EXISTS (SELECT FROM cellshift.global_checkpoint WHERE system_id = current_system_id) THEN
-        WITH former AS (DELETE FROM cellshift.global_checkpoint RETURNING change_count)
-        SELECT coalesce(min(change_count), 0) INTO base.change_count FROM former;
-        UPDATE cellshift.global_change SET transaction_id = pg_current_xact_id();
+        WITH former AS (DELETE FROM cellshift.global_checkpoint RETURNING *)
+        SELECT * INTO base FROM former ORDER BY change_count LIMIT 1;
+        -- The ID 0 is visible in every snapshot, so a tombstone from before the oldest checkpoint stays there. created_at excludes this server's own entries.
+        UPDATE cellshift.global_change SET transaction_id = CASE WHEN created_at < base.created_at AND pg_visible_in_snapshot(transaction_id, base.home_snapshot)
+            THEN '0' ELSE pg_current_xact_id() END;
         UPDATE cellshift.global_deleted_key SET transaction_id = pg_current_xact_id();
         UPDATE cellshift.global_replica SET home_snapshot = NULL;
-        INSERT INTO cellshift.global_checkpoint VALUES (base.change_count, hashtextextended(gen_random_uuid()::text, 0), '1:1:', current_system_id);
+        INSERT INTO cellshift.global_checkpoint VALUES (coalesce(base.change_count, 0), hashtextextended(gen_random_uuid()::text, 0), '1:1:', current_system_id);
         RETURN;
     END IF;
     INSERT INTO cellshift.global_checkpoint SELECT change_count, checksum, home_snapshot, current_system_id FROM cellshift.get_global_position() AS own
