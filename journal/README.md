@@ -135,6 +135,7 @@ Each file records one design decision: the problem, the options with their measu
 - [The authority: one record per tenant, and no lease that needs a clock](authority.md)
 - [Handing over the work of a process that cannot reach a cell](handover-after-partition.md)
 - [Controllers that return with an empty or old disk](lost-disks.md)
+- [How a controller recognizes the disk of another authority](authority-id.md)
 - [When a move gives up, and what it frees](resource-failures.md)
 - [The remedy for a failed audit](restore-preserved-rows.md)
 - [A cell that is restored to a time before a move](restored-cells.md)

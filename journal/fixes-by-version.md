@@ -47,6 +47,15 @@ Lost data and wrong answers:
 - A hand-over reset an extension's setting that a function had made.
 - A renamed table's sequence, or a nearly exhausted one, repeated IDs. A client that allocates IDs in blocks used up its sequence.
 - The audit log showed an unfinished call as `ok`, and an audit without rounds passed unequal copies.
+- A reverted swap of two tables' names lost a row, and a full cache hid a changed `local` row at a cutover.
+- A stalled `restore` overwrote a later one, a controller's disk from before a restore counted as current, and a rollback forgot a former cell.
+- A delayed statement of an abort hid a cascade from the next move. A forced removal served an outdated copy.
+- The old cell did not preserve a migration's values, or the `immutable` rows that a restored owner had lost.
+- Shares exceeded formats and partition bounds, overlapped after a recovery, and made a remap shift their IDs. A failed revert revived a `tenant` sequence.
+- A global deletion skipped a new foreign key, or lacked its session's settings on a replica. A replica's run of a migration could truncate tenants' tables, or leave references to replaced rows.
+- A failed `tenant create` let a second cell accept the key.
+- A routed client was granted an advisory lock on the old cell, and an idle listener without controllers missed a move. A `direct` client's timeout exposed an unreplicated commit.
+- Without the origin functions, a purge deleted the tenant from a consumer that merges cells.
 
 Outages and hangs:
 
@@ -75,6 +84,12 @@ Outages and hangs:
 - A retransmitted call could resume the moves while `cellshift migrate` was running.
 - A move that had filled its target could leave the volume full.
 - `--on-collision isolate` failed on a target with `pg_cron`, and preflight for a table with several rules and a dangling reference.
+- Reverse replication and reverts filled their cell, and a job repeated a statement that crashed one.
+- A large spool, a failing virtual column or a neighbour's `TRUNCATE` kept an abort, a purge or an audit from ending. A dropped remapped table prevented a revert.
+- A silent replication stream stalled a move, a mover took a standby's WAL sender, and each restart copied all `immutable` rows again.
+- Half-open connections ended the controllers' quorum, and a lack of file descriptors a controller. Clients stayed on one that refused their token.
+- `COMMIT PREPARED` and idle prepared statements starved a router's pool. Routers ignored a primary with an earlier timeline.
+- A bulk update of global rows blocked references to them, and a widened global key broke open connections. A rule with 50 columns failed `cell add`.
 
 ## Fifth version
 

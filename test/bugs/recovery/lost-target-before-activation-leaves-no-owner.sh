@@ -21,6 +21,7 @@ sleep 5
 echo "move status: $(get_move_field phase): $(get_move_field waiting_for | cut -c1-120)"
 echo "move abort: $(cellshift move abort 1 --timeout 5s 2>&1 | tail -1 | cut -c1-160)"
 echo "cell remove: $(cellshift cell remove cell-2 --force 2>&1 | tail -1)"
+is_control || ! run_on_router "UPDATE proj SET n = n WHERE id = 1" 2>/dev/null || record_failure "write before the loss is accepted"
 is_control || echo "move revert: $(cellshift move revert 1 --accept-lost-writes --timeout 60s 2>&1 | tail -1)"
 wait_until 20 run_on_router "UPDATE proj SET n = n WHERE id = 1"
 expect_equal "route" cell-1 "$(get_route_cell 1)"
