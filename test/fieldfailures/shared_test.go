@@ -23,13 +23,19 @@ var sharedApplication = application{
 	targetRows: "INSERT INTO users VALUES (2, 'bob', NULL)",
 }
 
-// rewriteImmutableRows changes the source's rows without the fence, and gives their tables new files, as DDL does. The job then restarts.
-func (f *fixture) rewriteImmutableRows(sql string) {
+// writeWithoutFence runs sql on the source in a mover's session.
+func (f *fixture) writeWithoutFence(sql string) {
 	f.t.Helper()
 	conn := pgtest.Connect(f.t, f.GetAdminDSN(source))
 	require.NoError(f.t, fence.EnableMoverSession(f.t.Context(), conn))
-	f.Kill(moverName)
 	f.execInSession(conn, sql)
+}
+
+// rewriteImmutableRows changes the source's rows without the fence, and gives their tables new files, as DDL does. The job then restarts.
+func (f *fixture) rewriteImmutableRows(sql string) {
+	f.t.Helper()
+	f.Kill(moverName)
+	f.writeWithoutFence(sql)
 	pgtest.Exec(f.t, f.GetAdminDSN(source), pgtest.QueryValue[string](f.t, f.GetAdminDSN(source),
 		"SELECT 'VACUUM FULL ' || string_agg(quoted_name, ', ') FROM cellshift.fenced_table WHERE definition ? 'is_immutable'"))
 	f.Restart(moverName)
@@ -83,7 +89,7 @@ func TestAbortKeepsImmutableRows(t *testing.T) {
 	f.requireRows(target, "SELECT id FROM memberships", "(900)")
 
 	// A second move must not bring back a value from the first, or delete the resident's rows.
-	f.rewriteImmutableRows("UPDATE users SET name = 'anne' WHERE id = 1; DELETE FROM memberships WHERE user_id = 3; DELETE FROM users WHERE id = 3")
+	f.writeWithoutFence("UPDATE users SET name = 'anne' WHERE id = 1; DELETE FROM memberships WHERE user_id = 3; DELETE FROM users WHERE id = 3")
 	f.startReadyMove()
 	f.finishMove()
 	f.requireRows(target, allUsers, "(1,anne)", "(2,bob)", "(3,cy)", "(4,di)")
