@@ -69,7 +69,7 @@ var codeSQL = applicationObjectsSQL + `, calls AS (SELECT ':funcid (' || string_
 		UNION ALL SELECT '', '` + sequenceRelationMarker + `', concat(nspname, chr(1), relname), false FROM ` + sequenceRelationsSQL + `
 		UNION ALL SELECT '', '` + seedingViewMarker + `', relname::text, false FROM ` + applicationRelationsSQL + ` WHERE ` + formatViewCondition(seedingViewsSQL) + `
 		UNION ALL SELECT '', '` + serverViewMarker + `', relname::text, false FROM ` + applicationRelationsSQL + ` WHERE ` + formatViewCondition(serverViewsSQL) + `
-		UNION ALL SELECT '', '` + unloggedTableMarker + `', '', false WHERE EXISTS (SELECT FROM ` + applicationRelationsSQL + ` WHERE relpersistence = 'u')
+		UNION ALL SELECT '', '` + unloggedTableMarker + `', '', false WHERE EXISTS (SELECT FROM ` + applicationRelationsSQL + ` WHERE relpersistence = 'u' AND relkind IN ('r', 'p', 'S'))
 		UNION ALL SELECT '', '` + ruleOrTriggerMarker + `', '', false WHERE EXISTS (SELECT FROM rules WHERE ev_type <> '1')
 			OR EXISTS (SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
 				WHERE tgdeferrable AND NOT tgisinternal AND NOT starts_with(tgname, 'cellshift_') AND pronamespace IS DISTINCT FROM to_regnamespace('cellshift'))

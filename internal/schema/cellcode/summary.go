@@ -297,7 +297,7 @@ func summarizeCode(rows [][]string) *Summary {
 			effects := newCallEffects(text, scanned)
 			effects.ReadsUnknownSetting = nullable.HasUnknownName
 			effects.MayHideWrite = language == "plpgsql" && row[3] != "t" && hiddenWritePattern.MatchString(text)
-			effects.NeedsPrimary = effects.MayHideWrite && hasUnloggedTable || name != "" && summary.ReadsServerState(text, false)
+			effects.NeedsPrimary = effects.MayHideWrite && hasUnloggedTable || name != "" && (serverStatePattern.MatchString(text) || summary.ReadsServerState(text, false))
 			ownEffects[name] = ownEffects[name].Merge(effects)
 		default:
 			summary.Risks, summary.CustomNames = AllRisks, sqlscan.AppendSettingNames(summary.CustomNames, text)
@@ -344,7 +344,6 @@ func (s *Summary) addImplicitEffects(effects CallEffects, isCalledByRead bool) {
 	// A default or a trigger calls nextval for a write, which the fence sees.
 	effects = CallEffects{
 		Flags: effects.Flags &^ sqlscan.FlagWritesUnfenced, ResetSettings: effects.ResetSettings, MayHideWrite: effects.MayHideWrite, ReadsUnknownSetting: effects.ReadsUnknownSetting,
-		NeedsPrimary: effects.NeedsPrimary && isCalledByRead,
 	}
 	s.WriteEffects = s.WriteEffects.Merge(effects)
 	if isCalledByRead {
