@@ -13,10 +13,12 @@ CREATE OR REPLACE FUNCTION cellshift.list_called_functions(trigger_source text) 
 LANGUAGE sql IMMUTABLE RETURN (string_to_array(split_part(trigger_source, E'\n', 1), ' '))[2:];
 
 -- Creates the function unless it exists, and returns its qualified name. A body that starts with SELECT is in the language SQL.
+-- One that calls yield_to_migration gets the lock_timeout for that.
 CREATE OR REPLACE FUNCTION cellshift.create_generated_function(prefix text, parameters text, result_type text, pins_path boolean, body text) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
-    header text := format('(%s) RETURNS %s%s', parameters, result_type, CASE WHEN pins_path THEN ' SET search_path = pg_catalog, pg_temp' END);
+    header text := format('(%s) RETURNS %s%s%s', parameters, result_type, CASE WHEN pins_path THEN ' SET search_path = pg_catalog, pg_temp' END,
+        CASE WHEN strpos(body, 'cellshift.yield_to_migration()') > 0 THEN ' SET lock_timeout = 250' END);
     -- A session keeps up to two copies of the source in its catalog caches.
     source text := '-- ' || left(cellshift.get_generated_name('header', header), 23) || body;
     function_name text := 'cellshift.' || cellshift.get_generated_name(prefix, source);

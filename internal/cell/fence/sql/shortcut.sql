@@ -64,6 +64,40 @@ LANGUAGE sql STABLE RETURN (
     SELECT $sql$(TG_OP OPERATOR(pg_catalog.<>) 'UPDATE' OR $sql$ || string_agg(value, ' AND ' ORDER BY value COLLATE "C") || ')'
     FROM jsonb_each_text(comparisons) WHERE key = ANY (column_names));
 
+-- A lookup locks a parent after the write has locked its child, and a migration can lock them in the other order. So a lookup waits for less than
+-- deadlock_timeout at a time, and calls this in between. It refuses the write if a session with an exclusive lock on a relation waits for it.
+CREATE OR REPLACE FUNCTION cellshift.yield_to_migration() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    IF pg_backend_pid() IN (
+        WITH RECURSIVE blockers(pid) AS (
+            SELECT unnest(pg_blocking_pids(pid)) FROM (SELECT DISTINCT pid FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock') AS migrations
+            UNION SELECT unnest(pg_blocking_pids(pid)) FROM blockers)
+        TABLE blockers) THEN
+        RAISE EXCEPTION 'a migration waits for this transaction, and has locked a table that determines the tenant of its row' USING
+            ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', HINT = 'Repeat the transaction.';
+    END IF;
+END $$;
+
+-- The branch that locks the ancestors, for a table whose guards read them before its lookup does. Both results are NULL for any other.
+CREATE OR REPLACE FUNCTION cellshift.create_ancestor_lock(bound jsonb, salt text, OUT branch text, OUT function_name text)
+LANGUAGE plpgsql AS $$
+DECLARE
+    statements text := (SELECT string_agg('PERFORM FROM ' || cellshift.quote_table(ancestor::oid) || ' WHERE false;', ' ') FROM unnest(cellshift.get_array(bound, 'ancestors')) AS ancestor);
+BEGIN
+    IF bound ? 'can_fall_back' AND statements IS NOT NULL THEN
+        function_name := cellshift.create_generated_function('lock_ancestors', salt, 'boolean', false, format(E'\nBEGIN %s RETURN false; END', cellshift.render_yielding_handler(statements)));
+        branch := format(E'\n        WHEN cellshift.has_fenced_rows() AND %s() THEN false', function_name);
+    END IF;
+END $$;
+
+-- render_handler without a recovery, for statements that read another table.
+CREATE OR REPLACE FUNCTION cellshift.render_yielding_handler(statements text) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN format('LOOP%sEXIT; END LOOP;', cellshift.render_handler(statements, E'NULL;\nWHEN lock_not_available THEN\n    PERFORM cellshift.yield_to_migration(); CONTINUE;'));
+END $$;
+
 -- Creates a function that follows chain from the key $1 to its tenant. The result is NULL if no row has that key, and $2 if the tenant is unknown.
 -- It serves the children of the chain's first table, the references to that table, and its own search for the successor of a deleted row.
 --
@@ -93,12 +127,14 @@ BEGIN
     END LOOP;
     RETURN cellshift.create_generated_function('find_owner', key_type || ', text' || salt, 'text', false, format($template$
 #variable_conflict use_column
-BEGIN
+BEGIN LOOP BEGIN
     RETURN COALESCE(%s::pg_catalog.text, $2)
         FROM %s;
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR cardinality_violation THEN
     RETURN $2;
-END$template$, result, source));
+WHEN lock_not_available THEN
+    PERFORM cellshift.yield_to_migration();
+END; END LOOP; END$template$, result, source));
 END $$;
 
 -- call yields the row's tenant, or NULL if the general path must find it.
@@ -118,7 +154,9 @@ BEGIN
     END IF;
     binding := cellshift.bind_image_columns(root, column_names, false);
     statement := format('cellshift_owner := %s;', cellshift.render_template(bound, 'usual_owner', NULL, binding.images));
-    IF cellshift.can_be_outdated(bound) THEN
+    IF bound -> 'ancestors' <> '[]' THEN
+        statement := cellshift.render_yielding_handler(statement);
+    ELSIF cellshift.can_be_outdated(bound) THEN
         statement := cellshift.render_handler(statement, 'NULL;');
     END IF;
     function_name := cellshift.create_generated_function('find_owner', binding.parameters || salt, 'text', true,

@@ -60,6 +60,7 @@ CREATE OR REPLACE FUNCTION cellshift.create_guard_branches(root oid, bound jsonb
     OUT branches text, OUT deferred_branches text, OUT defers_snapshot_guard boolean, OUT defers_boundary_guard boolean, OUT function_names text[])
 LANGUAGE plpgsql AS $$
 DECLARE
+    ancestor_lock record := cellshift.create_ancestor_lock(bound, salt);
     hidden_parent_guard record := cellshift.create_hidden_parent_guard(root, bound, salt);
     sign_up_guard record := cellshift.create_sign_up_guard(root, bound, salt);
     creator_guard record := cellshift.create_creator_guard(root, bound, salt);
@@ -80,13 +81,13 @@ BEGIN
         replica_branch := E'\n        WHEN ' || is_replica || ' THEN false';
     END IF;
     branches := concat(E'\n        WHEN NOT cellshift.require_confirmed_', CASE WHEN bound ? 'is_owned_by_assignment' THEN 'assignments' ELSE 'server' END, '() THEN false',
-        hidden_parent_guard.branch, sign_up_guard.branch, old_id_guard.branch, creator_guard.branch, CASE
+        ancestor_lock.branch, hidden_parent_guard.branch, sign_up_guard.branch, old_id_guard.branch, creator_guard.branch, CASE
         WHEN bound ? 'is_immutable' THEN format($sql$
         WHEN TG_OP OPERATOR(pg_catalog.<>) 'INSERT' AND pg_catalog.record_image_eq(OLD, NEW) IS NOT TRUE THEN cellshift.raise_immutable(%L::pg_catalog.oid, TG_OP) IS NULL
         WHEN CASE WHEN cellshift.has_fenced_rows() AND TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN cellshift.lock_immutable_insertion(%s) IS NULL END THEN false$sql$, root, (bound ? 'copies_all_rows')::text)
         WHEN bound ? 'is_owned_by_assignment' THEN concat(E'\n        WHEN NOT cellshift.has_assignments()', ' AND NOT ' || is_replica, ' THEN true') END,
         reference_guard.branch, CASE WHEN NOT defers_boundary_guard THEN boundary_guard.branch END, deletion_guard.branch, CASE WHEN NOT defers_snapshot_guard THEN snapshot_guard.branch END, replica_branch);
-    function_names := array_remove(ARRAY[hidden_parent_guard.function_name,
+    function_names := array_remove(ARRAY[ancestor_lock.function_name, hidden_parent_guard.function_name,
         reference_guard.function_name, boundary_guard.function_name, deletion_guard.function_name, old_id_guard.function_name, creator_guard.function_name, sign_up_guard.function_name, snapshot_guard.function_name], NULL);
 END $$;
 

@@ -80,18 +80,20 @@ END;
     END IF;
 END
 
--- find_owner_HASH(tg_op text, cellshift_old_1 text, cellshift_new_1 text, cellshift_old_2 text, cellshift_new_2 text, cellshift_old_3 bigint, cellshift_new_3 bigint) RETURNS text SET search_path=pg_catalog, pg_temp
+-- find_owner_HASH(tg_op text, cellshift_old_1 text, cellshift_new_1 text, cellshift_old_2 text, cellshift_new_2 text, cellshift_old_3 bigint, cellshift_new_3 bigint) RETURNS text SET search_path=pg_catalog, pg_temp SET lock_timeout=250
 -- header_HASH
 #variable_conflict use_column
 DECLARE cellshift_owner pg_catalog.text;
-BEGIN 
+BEGIN LOOP
 BEGIN cellshift_owner := (COALESCE(CASE WHEN (((COALESCE(cellshift_new_2, cellshift_old_2) = 'Plain'::pg_catalog.text)) AND CASE WHEN COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text::bigint END END IS NOT NULL) THEN (SELECT cellshift_parent_1."org_id"::pg_catalog.text FROM ONLY "public"."plain_column" AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) CASE WHEN COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text::bigint END END) END, CASE WHEN (((COALESCE(cellshift_new_2, cellshift_old_2) = 'Plain'::pg_catalog.text)) AND CASE WHEN COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text::bigint END END IS NOT NULL) THEN (SELECT cellshift_detached.tenant FROM cellshift.detached_parent AS cellshift_detached WHERE cellshift_detached.relation = 'public.plain_column' AND cellshift_detached.key = ((CASE WHEN COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text ~ '^-?[0-9]{1,19}$' THEN CASE WHEN COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN COALESCE(cellshift_new_1, cellshift_old_1)::pg_catalog.text::bigint END END)::pg_catalog.text COLLATE pg_catalog."default") AND cellshift_detached.parent_column = 'id' AND EXISTS (SELECT FROM cellshift.ownership AS cellshift_ownership WHERE cellshift_ownership.tenant = cellshift_detached.tenant AND cellshift_ownership.state IN ('importing', 'sealed') OFFSET 0) LIMIT 1) END, CASE WHEN (((COALESCE(cellshift_new_2, cellshift_old_2) = 'Organization'::pg_catalog.text))) THEN COALESCE(cellshift_new_3, cellshift_old_3)::pg_catalog.text END));
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     NULL;
+WHEN lock_not_available THEN
+    PERFORM cellshift.yield_to_migration(); CONTINUE;
 WHEN cardinality_violation THEN
     RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
- RETURN cellshift_owner; END
+EXIT; END LOOP; RETURN cellshift_owner; END
 
 -- admit_write_HASH(root_digits bytea, cellshift_owner text, cellshift_checks_snapshot boolean, tg_op text, cellshift_old_1 text, cellshift_new_1 text, cellshift_old_2 text, cellshift_new_2 text, cellshift_old_3 bigint, cellshift_new_3 bigint, cellshift_old_4 integer, cellshift_new_4 integer, cellshift_link_column text) RETURNS boolean
 -- header_HASH

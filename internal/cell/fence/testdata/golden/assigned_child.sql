@@ -66,18 +66,20 @@ END;
     END IF;
 END
 
--- find_owner_HASH(tg_op text, cellshift_old_1 integer, cellshift_new_1 integer) RETURNS text SET search_path=pg_catalog, pg_temp
+-- find_owner_HASH(tg_op text, cellshift_old_1 integer, cellshift_new_1 integer) RETURNS text SET search_path=pg_catalog, pg_temp SET lock_timeout=250
 -- header_HASH
 #variable_conflict use_column
 DECLARE cellshift_owner pg_catalog.text;
-BEGIN 
+BEGIN LOOP
 BEGIN cellshift_owner := ((SELECT COALESCE(cellshift.get_assignee('"public"."assigned"', ARRAY[(cellshift_parent_1."id")::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[]), '') FROM ONLY "public"."assigned" AS cellshift_parent_1 WHERE cellshift_parent_1."id" OPERATOR(pg_catalog.=) COALESCE(cellshift_new_1, cellshift_old_1)));
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR no_data_found OR too_many_rows THEN
     NULL;
+WHEN lock_not_available THEN
+    PERFORM cellshift.yield_to_migration(); CONTINUE;
 WHEN cardinality_violation THEN
     RAISE EXCEPTION USING ERRCODE = cellshift.select_refusal_code(), SCHEMA = 'cellshift', MESSAGE = 'the snapshot of this transaction has a deleted and a new parent row with one key';
 END;
- RETURN cellshift_owner; END
+EXIT; END LOOP; RETURN cellshift_owner; END
 
 -- admit_write_HASH(root_digits bytea, cellshift_owner text, cellshift_checks_snapshot boolean, tg_op text, cellshift_old_1 integer, cellshift_new_1 integer, cellshift_old_2 integer, cellshift_new_2 integer, cellshift_link_column text) RETURNS boolean
 -- header_HASH

@@ -66,16 +66,18 @@ BEGIN
     RETURN cellshift.admit_filtered_row(root_digits, cellshift_owner, cellshift.encode_field(COALESCE(COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default", '')), ARRAY[cellshift_link_column], '{t}', CASE WHEN NOT (cellshift_link_column IS NULL OR TG_OP OPERATOR(pg_catalog.<>) 'INSERT') THEN ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END);
 END
 
--- find_owner_HASH(bigint, text) RETURNS text
+-- find_owner_HASH(bigint, text) RETURNS text SET lock_timeout=250
 -- header_HASH
 #variable_conflict use_column
-BEGIN
+BEGIN LOOP BEGIN
     RETURN COALESCE((SELECT "org_id"
         FROM ONLY "public"."project" AS cellshift_row WHERE "id" OPERATOR(pg_catalog.=) cellshift_value_1)::pg_catalog.text, $2)
         FROM (SELECT "id" AS cellshift_key, "project_id" AS cellshift_value_1 FROM ONLY "public"."note" AS cellshift_row) AS cellshift_step WHERE cellshift_key OPERATOR(pg_catalog.=) $1;
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR cardinality_violation THEN
     RETURN $2;
-END
+WHEN lock_not_available THEN
+    PERFORM cellshift.yield_to_migration();
+END; END LOOP; END
 
 -- guard_declined_write_HASH(tg_op text, tg_relid oid, new_tid tid, old_tid tid, new anyelement, old anyelement) RETURNS text
 -- header_HASH

@@ -66,16 +66,18 @@ END;
     END IF;
 END
 
--- find_owner_HASH(bigint, text) RETURNS text
+-- find_owner_HASH(bigint, text) RETURNS text SET lock_timeout=250
 -- header_HASH
 #variable_conflict use_column
-BEGIN
+BEGIN LOOP BEGIN
     RETURN COALESCE((SELECT "org_id"
         FROM ONLY "public"."project" AS cellshift_row WHERE "id" OPERATOR(pg_catalog.=) cellshift_value_1)::pg_catalog.text, $2)
         FROM (SELECT "id" AS cellshift_key, "project_id" AS cellshift_value_1 FROM ONLY "public"."note" AS cellshift_row) AS cellshift_step WHERE cellshift_key OPERATOR(pg_catalog.=) $1;
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR cardinality_violation THEN
     RETURN $2;
-END
+WHEN lock_not_available THEN
+    PERFORM cellshift.yield_to_migration();
+END; END LOOP; END
 
 -- admit_write_HASH(root_digits bytea, cellshift_owner text, cellshift_checks_snapshot boolean, tg_op text, cellshift_old_1 bigint, cellshift_new_1 bigint, cellshift_old_2 uuid, cellshift_new_2 uuid, cellshift_link_column text) RETURNS boolean
 -- header_HASH

@@ -92,15 +92,17 @@ BEGIN
     RETURN cellshift.admit_filtered_row(root_digits, cellshift_owner, cellshift.encode_field(COALESCE(COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default", '')), '{id}', '{false}', CASE WHEN NOT TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN ARRAY[COALESCE(cellshift_new_2, cellshift_old_2)::pg_catalog.text COLLATE pg_catalog."default"]::pg_catalog.text[] END);
 END
 
--- find_owner_HASH(bigint, text) RETURNS text
+-- find_owner_HASH(bigint, text) RETURNS text SET lock_timeout=250
 -- header_HASH
 #variable_conflict use_column
-BEGIN
+BEGIN LOOP BEGIN
     RETURN COALESCE("org_id"::pg_catalog.text, $2)
         FROM ONLY "public"."plain_column" AS cellshift_row WHERE "id" OPERATOR(pg_catalog.=) $1;
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception OR cardinality_violation THEN
     RETURN $2;
-END
+WHEN lock_not_available THEN
+    PERFORM cellshift.yield_to_migration();
+END; END LOOP; END
 
 -- check_claims_HASH(root oid, tg_op text, cellshift_old_1 bigint, cellshift_new_1 bigint, cellshift_constant_1 text, cellshift_constant_2 text) RETURNS boolean SET search_path=pg_catalog, pg_temp
 -- header_HASH
