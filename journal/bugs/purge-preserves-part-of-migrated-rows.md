@@ -9,7 +9,7 @@ The test for the fix found a worse form: if the purge came a second later, none 
 
 | Path | Now |
 |---|---|
-| A job replicates to the copy | The audit restarts at the end of the migration, and precedes the repair. Beyond 256 MiB it fails, and the purge needs `move audit --waive`. |
+| A reverse job replicates to the copy | The audit restarts at the end of the migration, and precedes the repair. Beyond 256 MiB it fails, and the purge needs `move audit --waive`. |
 | A repair precedes the report of the write | It stores every differing row. |
 | A purge without an audit, or an owner has lost commits | It stores every differing row. |
 
@@ -20,6 +20,8 @@ A copy that its cell has never served keeps the limit of 64 MiB, so that an abor
 **Cost.** One audit for each migration that writes an old copy under reverse replication. If that migration also gives over 256 MiB of rows different values, a revert or purge needs the waiver.
 A purge without an audit can need disk space for all differing rows before it deletes them.
 
-**Limit.** A round still replaces a migrated row whose key the owner writes before the audit has compared it.
+**A regression.** The audit first restarted for a forward job too. An independent test found that a return to an outdated copy then failed, because 500 MB of ordinary updates counted as differences.
 
-**Test.** `test/bugs/purge/purge-preserves-part-of-migrated-rows.sh`.
+**Limit.** A round still replaces a migrated row whose key the owner writes before the audit has compared it, and so does a return to a copy whose replication has ended.
+
+**Test.** `test/bugs/purge/purge-preserves-part-of-migrated-rows.sh`, and `test/bugs/migrations/migration-during-return-preserves-outdated-rows.sh`.
