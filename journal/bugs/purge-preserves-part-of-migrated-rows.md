@@ -21,7 +21,9 @@ A copy that its cell has never served keeps the limit of 64 MiB, so that an abor
 A purge without an audit can need disk space for all differing rows before it deletes them.
 
 **A regression.** The audit first restarted for a forward job too. An independent test found that a return to an outdated copy then failed, because 500 MB of ordinary updates counted as differences.
+Restarting it only in a reverse job was not enough: its test failed 2 of 10 times under random pauses, because a move that starts after the migration resumes the audit itself.
+An audit with a gap in the log now keeps the limit of 64 MiB.
 
 **Limit.** A round still replaces a migrated row whose key the owner writes before the audit has compared it, and so does a return to a copy whose replication has ended.
 
-**Test.** `test/bugs/purge/purge-preserves-part-of-migrated-rows.sh`, and `test/bugs/migrations/migration-during-return-preserves-outdated-rows.sh`.
+**Test.** `test/bugs/purge/purge-preserves-part-of-migrated-rows.sh`, and `test/bugs/migrations/migration-of-outdated-copy-fails-return.sh`.

@@ -62,6 +62,8 @@ type Audit struct {
 	Request int64
 	// ContinuousTables is the result of ListContinuousTables.
 	ContinuousTables map[string]*transfer.Table
+	// HasLogGap is true if the copy lacks the owner's later writes. A migration's values cannot be told from those.
+	HasLogGap bool
 
 	// precedesRepair restricts the records to rows that are not expendable. precedesDeletion lifts the size limit for such rows.
 	precedesRepair, precedesDeletion bool
@@ -88,7 +90,7 @@ func (audit *Audit) CompareChunks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	audit.hasUniqueValues = len(writes) > 0
+	audit.hasUniqueValues = len(writes) > 0 && !audit.HasLogGap
 	if err := audit.Replication.RunSweeps(ctx, audit.Tracker.ListAuditSweeps(audit.Request), audit.ContinuousTables); err != nil {
 		return err
 	}

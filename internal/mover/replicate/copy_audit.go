@@ -107,7 +107,7 @@ func (auditor *auditor) prepareCopyAudit(ctx context.Context, checkpointID check
 		return err
 	}
 	tables, err := copyaudit.ListContinuousTables(ctx, auditor.applier, auditor.getAuditBaseline(auditor.source, auditor.target, checkpointID), request.GetHasLogGap())
-	auditor.copyAudit = &copyaudit.Audit{Replication: auditedRun{auditor.run}, Applier: auditor.applier, Request: request.GetRequest(), ContinuousTables: tables}
+	auditor.copyAudit = &copyaudit.Audit{Replication: auditedRun{auditor.run}, Applier: auditor.applier, Request: request.GetRequest(), ContinuousTables: tables, HasLogGap: request.GetHasLogGap()}
 	return err
 }
 
