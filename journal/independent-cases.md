@@ -76,3 +76,27 @@ Two independent testers tried the bugs that only the journal or a weakened docum
 | A restored owner overwrites a lost row in the old copy | Not reproduced | `recovery/write-after-restore-replaces-lost-write` |
 | A client that rolls back past `check_owner` sees a reverse round | Its last `check_owner` refuses the transaction (one run). | |
 | A target that is restored with its memory into a voided attempt | Not tried, since it needs a snapshot of a running machine | |
+
+## New finds on 372a81fc, and regressions of their fixes
+
+Three testers, all models, tested 372a81fc for 35 to 50 minutes each, and found 23 bugs. Eight concern `cellshift migrate` with global tables, and four a consumer that merges cells.
+Their checkers saw about 1,080,000 requests, with no lost write or stale read. One record covered 32 restores of the authority and 15 recoveries without a backup, and showed 83 repeated IDs, whose cause is fixed.
+
+Four more tried to break the fixes for 15 to 25 minutes each, and reported 24 bugs, **of which the fixes had caused 23**. One lost an acknowledged `INSERT`, and one a global table's tombstones.
+21 are repaired. The other two stay, because the bug that their fix removed was worse: a replica reads `''` for a setting that a deletion lacked, and a pinned session outlasts `idle_session_timeout` without controllers.
+No tester has tried the last repairs of global tables, of standby reads and of a migrated copy's audit, or the fence's wait for a locked parent.
+
+## An hour under load and faults
+
+An independent client and checker ran a throttled move of about 150 MB, beside a migration every minute, a bulk job, and a neighbour's `TRUNCATE`s and long transactions.
+Each cell had switchovers, and a mover and the coordinator were cut off from each. A revert to a nearly full source, a purge, a second move and its purge followed. The machine was loaded.
+
+| | a67cc892, 3,600 s | With the later fixes of purges, 722 s |
+|---|---|---|
+| Requests; acknowledged writes | 720,490; 399,564 | 144,870; 80,438 |
+| Lost or repeated writes, stale reads, second writers, neighbours' failed writes outside a switchover | 0 | 0 |
+| Longest write of the tenant, outside and in a switchover | 0.33 s, 1.14 s | 0.39 s, 1.04 s |
+| Revert to the nearly full source | Stopped with 25 MiB free, and succeeded with more space | Stopped with 19 MiB free, and then the same |
+| Throttled purges that met their deadline | **0 of 2**, in 350 s | **1 of 2**, in 140 s |
+
+So neither run passed. A `TRUNCATE` restarted the first run's purges. In the second, each migration did, and the purge then waited again for the neighbours' long transactions. That is open, and has no test.
