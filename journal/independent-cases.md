@@ -79,16 +79,17 @@ Two independent testers tried the bugs that only the journal or a weakened docum
 
 ## New finds on 372a81fc, and regressions of their fixes
 
-Three testers, all models, tested 372a81fc for 35 to 50 minutes each, and found 23 bugs. Eight concern `cellshift migrate` with global tables, and four a consumer that merges cells.
+Three testers, all models, tested 372a81fc for 35 to 50 minutes each, and found 23 bugs. Eight concern `cellshift migrate`, and four a consumer that merges cells.
 Their checkers saw about 1,080,000 requests, with no lost write or stale read. One record covered 32 restores of the authority and 15 recoveries without a backup, and showed 83 repeated IDs, whose cause is fixed.
 
 Four more tried to break the fixes for 15 to 25 minutes each, and reported 24 bugs, **of which the fixes had caused 23**. One lost an acknowledged `INSERT`, and one a global table's tombstones.
-21 are repaired. The other two stay, because the bug that their fix removed was worse: a replica reads `''` for a setting that a deletion lacked, and a pinned session outlasts `idle_session_timeout` without controllers.
+22 are repaired, one of them only with a declaration. The last one stays: a pinned session outlasts `idle_session_timeout` without controllers.
+So does one that a review found in a repair: a replica reads `''` for a setting that a deletion lacked. In both cases the bug that the fix removed was a wrong answer.
 No tester has tried the last repairs of global tables, of standby reads and of a migrated copy's audit, or the fence's wait for a locked parent.
 
 ## An hour under load and faults
 
-An independent client and checker ran a throttled move of about 150 MB, beside a migration every minute, a bulk job, and a neighbour's `TRUNCATE`s and long transactions.
+An independent client and checker ran a throttled move of a tenant below 200 MB, beside a migration every minute, a bulk job, and a neighbour's `TRUNCATE`s and long transactions.
 Each cell had switchovers, and a mover and the coordinator were cut off from each. A revert to a nearly full source, a purge, a second move and its purge followed. The machine was loaded.
 
 | | a67cc892, 3,600 s | With the later fixes of purges, 722 s |
