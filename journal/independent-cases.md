@@ -87,6 +87,16 @@ Four more tried to break the fixes for 15 to 25 minutes each, and reported 24 bu
 So does one that a review found in a repair: a replica reads `''` for a setting that a deletion lacked. In both cases the bug that the fix removed was a wrong answer.
 No tester has tried the last repairs of global tables, of standby reads and of a migrated copy's audit, or the fence's wait for a locked parent.
 
+The same move of 1 GB behind 200 routers, in three alternating runs on an idle machine, shows no difference that exceeds the spread. In each, the operations and rows passed their check, and the routers stayed on schedule without a move.
+
+| | 372a81fc | 505a6256 |
+|---|---|---|
+| Start to flip, s | 50.8, 43.9, 43.3 | 48.2, 42.5, 65.3 after an aborted attempt |
+| Longest write, ms | 869, 664, 572 | 712, 607, 650 |
+| Pause, ms | 95, 76, 49 | 65, 43, 66 |
+| Failed requests | One `40001` in the first run | None |
+| Purges that missed the deadline of 100 s | 1 | 2 |
+
 ## An hour under load and faults
 
 An independent client and checker ran a throttled move of a tenant below 200 MB, beside a migration every minute, a bulk job, and a neighbour's `TRUNCATE`s and long transactions.
